@@ -45,7 +45,7 @@ func (p *portal) put(q liveness.Question) {
 	case q.Kind == liveness.Look:
 		look := &uplink.Look{Relay: r.key, Contact: *r.contact, Wait: q.Wait}
 		ask = func(ctx context.Context) liveness.Outcome {
-			return siblings.Look(ctx, siblings.Witnesses(p.peers.Siblings(), q.Relay), p.Network.ID(), look)
+			return siblings.Look(ctx, siblings.Onlookers(p.peers.Siblings(), q.Relay), p.Network.ID(), look)
 		}
 	}
 	p.spawn(func(ctx context.Context) {
@@ -124,7 +124,7 @@ func (p *portal) knock(ctx context.Context) (_ liveness.Outcome, fromOutside boo
 	asking, cancel := context.WithTimeout(ctx, liveness.DialTimeout+liveness.LookSlack)
 	defer cancel()
 	if p.clock.IsSet() && !doors.Enroller.Addr().IsUnspecified() {
-		if found := siblings.Any(asking, siblings.Witnesses(p.peers.Siblings(), p.signer.Key()), uplink.Knock, doors); found != liveness.Unsure {
+		if found := siblings.Any(asking, siblings.Onlookers(p.peers.Siblings(), p.signer.Key()), uplink.Knock, doors); found != liveness.Unsure {
 			return found, true
 		}
 	}

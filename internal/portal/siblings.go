@@ -31,7 +31,7 @@ func (p *portal) servePeer(ctx context.Context, v visitor) {
 		switch purpose {
 		case uplink.Introduce:
 			introduce(ctx, stream)
-		case uplink.Witness, uplink.Knock, uplink.Room, uplink.RoomFor:
+		case uplink.Onlooker, uplink.Knock, uplink.Room, uplink.RoomFor:
 			p.serveSibling(ctx, v.Relay, purpose, stream)
 		case uplink.Forward:
 			if groups, err := uplink.ReadClientGroups(stream); err == nil && p.peers.Lists(v.Relay) {
@@ -64,7 +64,7 @@ func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose upli
 		shard uplink.Shard
 	)
 	switch {
-	case purpose == uplink.Witness && uplink.Receive(stream, &look, uplink.MaxHello) == nil:
+	case purpose == uplink.Onlooker && uplink.Receive(stream, &look, uplink.MaxHello) == nil:
 		uplink.Send(stream, new(p.look(ctx, &look)))
 	case purpose == uplink.Knock && uplink.Receive(stream, &doors, uplink.MaxHello) == nil:
 		ingress, _ := netip.ParseAddrPort(doors.Ingress.Addr)
@@ -92,7 +92,7 @@ func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
 		return uplink.Seen{}
 	}
 	began := host.Steady()
-	p.observe(liveness.Witnessing{})
+	p.observe(liveness.Onlooking{})
 	dial := func(ctx context.Context) error {
 		return tunnelserver.Handshake(ctx, p.dialerTo(q.Relay, &q.Contact), p.route(&q.Contact))
 	}

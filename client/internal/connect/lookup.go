@@ -90,7 +90,7 @@ func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]rec
 	if !r.Unsure || ctx.Err() != nil {
 		return r, err
 	}
-	w := c.newWitnesses(ctx)
+	w := c.newTellers(ctx)
 	defer w.dismiss()
 	if w.askTunnel(); early == nil { // Otherwise the caller is already dialling these relays.
 		w.askThrough(r.Candidates, true)
@@ -101,10 +101,10 @@ func (c *Client) find(ctx context.Context, id *wallet.Identity, early func([]rec
 
 // findChecked is find for relays that will be returned. It has the time checked, however good the clock looks.
 //
-// Without the council, each of the other witnesses can take a third of P1's 30 s, and so can the replicas. So all are asked
+// Without the council, each of the other tellers can take a third of P1's 30 s, and so can the replicas. So all are asked
 // at once. Relays come only from a pass over the replicas that began after that, or a pause meanwhile would go unnoticed.
 func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover.Result, error) {
-	w := c.newWitnesses(ctx)
+	w := c.newTellers(ctx)
 	defer w.dismiss()
 	persistUntil := time.Now().Add(persistFor)
 	askPortals := func(found []record.Relay) { w.askThrough(found, !c.clock.IsSet()) }
@@ -124,7 +124,7 @@ func (c *Client) findChecked(ctx context.Context, id *wallet.Identity) (discover
 	askPortals(nil)
 
 	until, atLast, repeated := time.Now().Add(maxPutOff), time.Now().Add(maxHolds), false
-	asked := 0 // how many witnesses the last pass came after
+	asked := 0 // how many tellers the last pass came after
 	r, err := c.servers.Scout(w.untilTold(), id, askPortals)
 	if w.council.Load() || errors.Is(err, context.Canceled) { // That pass began too soon to count, and may have been cut short.
 		r = discover.Result{Unsure: true}

@@ -313,7 +313,7 @@ func (w *world) put(p *portal, q liveness.Question) {
 		answer(q.Wait, liveness.Failed)
 	case q.Kind == liveness.Look:
 		sibling := w.portals[1-r.number%2]
-		w.observe(sibling, liveness.Witnessing{})
+		w.observe(sibling, liveness.Onlooking{})
 		w.after(q.Wait, func() {
 			switch {
 			case sibling.state == stalled || sibling.state == cutOff || p.state == cutOff:

@@ -98,7 +98,7 @@ const (
 	// A control that is dialled needs handshakeTrips round trips to answer.
 	handshakeTrips = 2
 	// Trouble that has just ended may not have ended everywhere. So there is no quick verdict for twice as long as it
-	// lasted, up to recovery or minRounds rounds. A portal that had lost nearly all its relays is no witness for up to longRecovery.
+	// lasted, up to recovery or minRounds rounds. A portal that had lost nearly all its relays is no onlooker for up to longRecovery.
 	recovery     = 4 * time.Second
 	longRecovery = 20 * time.Second
 	// A portal with fewRelays or fewer may have lost them all by chance.

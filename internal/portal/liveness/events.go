@@ -72,8 +72,8 @@ type (
 		Relay record.Key
 		Entry Entry
 	}
-	// Witnessing says that the portal is dialling a relay for a sibling, and will need Machine.Testify.
-	Witnessing struct{}
+	// Onlooking says that the portal is dialling a relay for a sibling, and will need Machine.Testify.
+	Onlooking struct{}
 	// An Answer is the outcome of a Question. One that never comes counts as Unsure.
 	Answer struct {
 		Question
@@ -185,7 +185,7 @@ func (Brought) event()      {}
 func (TurnedAway) event()   {}
 func (Strained) event()     {}
 func (Registration) event() {}
-func (Witnessing) event()   {}
+func (Onlooking) event()    {}
 func (Answer) event()       {}
 
 func (Question) action() {}

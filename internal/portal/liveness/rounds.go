@@ -33,13 +33,13 @@ type rounds struct {
 	// epidemic says that over a tenth of the relays ailed then, so the likeliest cause is the portal's own link.
 	epidemic bool
 
-	connected                time.Time // when the last round that dialled ended, unless it failed
-	hurryUntil, witnessUntil time.Time
-	councilTrip              time.Duration
-	tested                   time.Time // when the last began that found no trouble
-	troubled                 time.Time // since when all have found some; zero if the last did not
-	recovered                time.Time // when the last trouble can be taken to have ended everywhere
-	credible                 time.Time // when an isolation can, at a sibling that may have shared it
+	connected                 time.Time // when the last round that dialled ended, unless it failed
+	hurryUntil, onlookerUntil time.Time
+	councilTrip               time.Duration
+	tested                    time.Time // when the last began that found no trouble
+	troubled                  time.Time // since when all have found some; zero if the last did not
+	recovered                 time.Time // when the last trouble can be taken to have ended everywhere
+	credible                  time.Time // when an isolation can, at a sibling that may have shared it
 }
 
 type round struct {
@@ -57,7 +57,7 @@ func (m *Machine) Stalled() bool {
 	return !m.troubled.IsZero() && m.now.Sub(m.troubled) > timing.Settle
 }
 
-// Testify returns what a sibling should be told of a relay that has not answered this portal since a Witnessing event.
+// Testify returns what a sibling should be told of a relay that has not answered this portal since an Onlooking event.
 func (m *Machine) Testify(now, since time.Time) Outcome {
 	m.noteDelay(now)
 	switch {
@@ -90,7 +90,7 @@ func (m *Machine) hearsFew() bool {
 func (m *Machine) stepRounds() {
 	// A starved portal breaks runs itself, and blames no relay for that. To test itself over those would only keep it starved.
 	faulty := slices.ContainsFunc(m.active, func(r *relay) bool { return !r.trial.since.IsZero() && (r.fault != Serving || !m.starved()) })
-	if !faulty && !m.now.Before(m.witnessUntil) {
+	if !faulty && !m.now.Before(m.onlookerUntil) {
 		m.round, m.troubled = nil, time.Time{}
 		return
 	}

@@ -161,7 +161,7 @@ func TestASlowStandbyIsNoWitness(t *testing.T) {
 		b.step(liveness.Forgotten{Relay: b.relays[0].key})
 		b.slowDown(rtt)
 		for range 30 {
-			b.step(liveness.Witnessing{})
+			b.step(liveness.Onlooking{})
 			b.wait(s)
 		}
 		if got := b.machine.Testify(zero.Add(b.now), zero.Add(b.now-liveness.MaxLook)); got != want {

@@ -134,7 +134,7 @@ func (m *Machine) count(r *relay) {
 		t.spent += float64(length) / float64(wait)
 	}
 	// Most relays that lose their uplinks are back at once, and a port that is shut matters only in service.
-	wanted := r.fault == Silent && m.now.Sub(s.since) >= timing.Beat && m.needsWitness(r) ||
+	wanted := r.fault == Silent && m.now.Sub(s.since) >= timing.Beat && m.needsOnlooker(r) ||
 		t.doubt > timing.Settle && (r.fault == Unattached || r.fault == Shut && m.health != sound)
 	if wanted && !m.lone && !s.pathSound && !m.now.Before(t.lookAt) {
 		t.lookAt = m.now.Add(r.lookWait() + LookSlack)
@@ -142,9 +142,9 @@ func (m *Machine) count(r *relay) {
 	}
 }
 
-// needsWitness reports whether a silent relay's verdict could soon wait for a sibling's word. That costs
+// needsOnlooker reports whether a silent relay's verdict could soon wait for a sibling's word. That costs
 // six handshakes, so one is asked in time for a second try, and a miss stands until the verdict is due.
-func (m *Machine) needsWitness(r *relay) bool {
+func (m *Machine) needsOnlooker(r *relay) bool {
 	left, word := timing.Settle-m.now.Sub(r.silentSince()), m.word(r)
 	switch {
 	case r.behindNAT && r.prompt:
@@ -212,7 +212,7 @@ func (m *Machine) verdict(r *relay) (_ State, due bool) {
 	}
 }
 
-// clearlyDead reports whether r has been silent through enough good rounds, and a second witness agrees. That is a
+// clearlyDead reports whether r has been silent through enough good rounds, and an onlooker agrees. That is a
 // sibling, if there is one: the portal may only have lost its path. Otherwise it is r's own machine.
 func (m *Machine) clearlyDead(r *relay) bool {
 	s, word := &r.silence, m.word(r)

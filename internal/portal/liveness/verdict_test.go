@@ -267,13 +267,13 @@ func TestAPortalThatCannotTellSaysSo(t *testing.T) {
 		t.Error("it does not say that it has stalled")
 	}
 	testimony := func() liveness.Outcome {
-		b.step(liveness.Witnessing{})
+		b.step(liveness.Onlooking{})
 		b.wait(s)
 		return b.machine.Testify(zero.Add(b.now), zero.Add(b.now-s))
 	}
 	for range 30 {
 		if testimony() != liveness.Unsure {
-			t.Fatalf("at %v it is a witness, though others' paths may not have healed", b.now)
+			t.Fatalf("at %v it is an onlooker, though others' paths may not have healed", b.now)
 		}
 	}
 	if b.wait(10 * s); b.machine.Stalled() || testimony() != liveness.Failed {

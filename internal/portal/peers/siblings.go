@@ -85,7 +85,7 @@ func (m *Mesh) SiblingEnrollers() []string {
 
 // CallsOut is the control for a call that has failed. It reports whether a sibling's enroller takes a connection from this one.
 func (m *Mesh) CallsOut(ctx context.Context, enroller *host.Host) bool {
-	return slices.ContainsFunc(siblings.Witnesses(m.Siblings(), m.signer.Key()), func(s siblings.Sibling) bool {
+	return slices.ContainsFunc(siblings.Onlookers(m.Siblings(), m.signer.Key()), func(s siblings.Sibling) bool {
 		peer := m.peer(s.Key)
 		if peer == nil || peer.proven.Load() == nil {
 			return false

@@ -23,11 +23,11 @@ import (
 )
 
 const (
-	witnesses = 2
+	onlookers = 2
 	// A sibling dials a relay so many times, this far apart.
 	dials   = 3
 	dialGap = 300 * time.Millisecond
-	// linger is how much later than the first miss another witness's answer may come.
+	// linger is how much later than the first miss another onlooker's answer may come.
 	linger = 100 * time.Millisecond
 )
 
@@ -41,9 +41,9 @@ type Sibling struct {
 // Heard reports whether s can be asked anything.
 func (s Sibling) Heard() bool { return s.Link.Silence() < uplink.Quiet }
 
-// Witnesses chooses at most two of those that are heard. They are the same each time for one
+// Onlookers chooses at most two of those that are heard. They are the same each time for one
 // subject, so that a relay which keeps falling silent is not shown to every sibling in turn.
-func Witnesses(all []Sibling, subject record.Key) []Sibling {
+func Onlookers(all []Sibling, subject record.Key) []Sibling {
 	heard := slices.DeleteFunc(slices.Clone(all), func(s Sibling) bool { return !s.Heard() })
 	distance := func(s Sibling) []byte {
 		for i := range s.Key {
@@ -52,7 +52,7 @@ func Witnesses(all []Sibling, subject record.Key) []Sibling {
 		return s.Key[:]
 	}
 	slices.SortFunc(heard, func(a, b Sibling) int { return bytes.Compare(distance(a), distance(b)) })
-	return heard[:min(len(heard), witnesses)]
+	return heard[:min(len(heard), onlookers)]
 }
 
 // ask calls each sibling at once, and passes on the answers until take returns false, or none is left.
@@ -106,13 +106,13 @@ func Census(ctx context.Context, siblings []Sibling, limit int, roomy func()) (r
 	return ready, relays
 }
 
-// Look has witnesses dial a relay. One that reaches it outweighs one that does not.
-func Look(ctx context.Context, witnesses []Sibling, network record.Hash, q *uplink.Look) (found liveness.Outcome) {
+// Look has onlookers dial a relay. One that reaches it outweighs one that does not.
+func Look(ctx context.Context, onlookers []Sibling, network record.Hash, q *uplink.Look) (found liveness.Outcome) {
 	ctx, cancel := context.WithTimeout(ctx, q.Wait+liveness.LookSlack)
 	defer cancel()
 	began, enough := time.Now(), time.AfterFunc(q.Wait+liveness.LookSlack, cancel)
 	defer enough.Stop()
-	ask(ctx, witnesses, uplink.Witness, q, func(s Sibling, saw uplink.Seen) bool {
+	ask(ctx, onlookers, uplink.Onlooker, q, func(s Sibling, saw uplink.Seen) bool {
 		switch {
 		case saw.Consent != nil && q.Relay.Verify(message.Consent(network, s.Key), *saw.Consent):
 			found = liveness.Elsewhere
@@ -133,7 +133,7 @@ func Look(ctx context.Context, witnesses []Sibling, network record.Hash, q *upli
 	return found
 }
 
-// Seek is a witness's side of Look. It calls dial a few times, and returns Passed, Refused or Failed.
+// Seek is an onlooker's side of Look. It calls dial a few times, and returns Passed, Refused or Failed.
 func Seek(ctx context.Context, wait time.Duration, dial func(context.Context) error) liveness.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, min(wait, liveness.MaxLook))
 	defer cancel()
@@ -159,6 +159,6 @@ func Seek(ctx context.Context, wait time.Duration, dial func(context.Context) er
 	case refusals.Load() == dials:
 		return liveness.Refused
 	}
-	<-ctx.Done() // The witness's controls need that long.
+	<-ctx.Done() // The onlooker's controls need that long.
 	return liveness.Failed
 }

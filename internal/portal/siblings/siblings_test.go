@@ -69,7 +69,7 @@ func TestALookWaitsForNoSiblingThatIsDownAndTrustsNoneThatLies(t *testing.T) {
 					all = append(all, s.start(t, record.Key{byte(i)}, &asked))
 				}
 				began := time.Now()
-				got := Look(t.Context(), Witnesses(all, relay.Key()), record.Hash{}, &uplink.Look{Relay: relay.Key(), Wait: wait})
+				got := Look(t.Context(), Onlookers(all, relay.Key()), record.Hash{}, &uplink.Look{Relay: relay.Key(), Wait: wait})
 				if got != c.want || time.Since(began) > c.within || asked.Load() > 2 {
 					t.Errorf("outcome %d after %v, from %d siblings", got, time.Since(began), asked.Load())
 				}

@@ -13,7 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/varnia/scribe"
 )
 
 const (
@@ -123,7 +123,7 @@ func (c *campaign) redeem(spare clienttest.Spare, move bool) {
 				homeRequest.Identity, homeRequest.Err = answer.Identity, err
 				homeRequest.Took = time.Since(start)
 				if homeRequest.Err != nil {
-					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.HomeRequest(homeRequest)
+					scribe.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.HomeRequest(homeRequest)
 					return
 				}
 				mu.Lock()

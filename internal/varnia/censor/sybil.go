@@ -15,14 +15,14 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/varnia/scribe"
 )
 
 // A sybil is one of the censor's identities.
 type sybil struct {
 	c      *campaign
 	id     *clienttest.Identity
-	log    witness.Client
+	log    scribe.Client
 	runner *clienttest.Requester
 
 	shards   sync.Map           // by epoch; a client keeps only the last
@@ -39,7 +39,7 @@ func (c *campaign) enlist(id *clienttest.Identity) *sybil {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.log = witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil, Index: len(c.sybils)}}
+	s.log = scribe.Client{Log: c.History, Who: history.Member{Role: history.Sybil, Index: len(c.sybils)}}
 	c.sybils = append(c.sybils, s)
 	return s
 }

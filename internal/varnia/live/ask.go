@@ -12,7 +12,7 @@ import (
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/varnia/scribe"
 )
 
 const (
@@ -123,7 +123,7 @@ func (p *person) config(onStatus func(clienttest.Status), onAnswer func(withFact
 	if p.RealPuzzle {
 		cfg.Pace = phonePace()
 	}
-	logs := witness.Client{Log: p.history, Who: p.who(), Stalls: &p.stalls}
+	logs := scribe.Client{Log: p.history, Who: p.who(), Stalls: &p.stalls}
 	onLookup := func(l clienttest.Lookup) {
 		logs.Lookup(l)
 		if p.online != nil && l.Majority {

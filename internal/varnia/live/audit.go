@@ -11,7 +11,7 @@ import (
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/varnia/history"
-	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/varnia/scribe"
 )
 
 // An ask ends at its first byte, often before its lookup does. So that P1 is
@@ -51,7 +51,7 @@ func (k keepsake) Save([]byte) error     { return nil }
 // audit looks up with the person's founding identity until the scenario ends.
 func (p *person) audit(ctx context.Context) {
 	w, err := p.Wallet(p.index, 0)
-	logs := witness.Client{Log: p.history, Who: p.who(), Stalls: &p.stalls}
+	logs := scribe.Client{Log: p.history, Who: p.who(), Stalls: &p.stalls}
 	var client *clienttest.Client
 	if err == nil {
 		cfg := clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host()}
@@ -130,7 +130,7 @@ func (p *person) traceOffer(ctx context.Context) {
 	start := time.Now()
 	answer, err := runner.RequestHome(ctx, clienttest.HomeRequest{Identity: &clienttest.Identity{Seed: w.Spares[i].Seed}})
 	homeRequest := clienttest.HomeOutcome{Key: offer.Key, Voucher: offer.Voucher, Identity: answer.Identity, Err: err, Took: time.Since(start)}
-	witness.Client{Log: p.history, Who: p.who()}.HomeRequest(homeRequest)
+	scribe.Client{Log: p.history, Who: p.who()}.HomeRequest(homeRequest)
 }
 
 func (p *person) checkIn(ctx context.Context, runner *clienttest.Requester) {
@@ -150,7 +150,7 @@ func (p *person) checkIn(ctx context.Context, runner *clienttest.Requester) {
 		retry, again := errors.AsType[*clienttest.RetryError](homeRequest.Err)
 		if !again && ctx.Err() == nil {
 			homeRequest.Took = time.Since(start)
-			witness.Client{Log: p.history, Who: p.who()}.HomeRequest(homeRequest)
+			scribe.Client{Log: p.history, Who: p.who()}.HomeRequest(homeRequest)
 			return
 		}
 		if again {

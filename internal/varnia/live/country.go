@@ -20,8 +20,8 @@ import (
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/varnia/scribe"
 	"example.com/hopscotch/internal/varnia/slow"
-	"example.com/hopscotch/internal/varnia/witness"
 )
 
 // A setup is what a machine's processes are told. They work out the rest.
@@ -48,8 +48,8 @@ type country struct {
 	*founding.World
 	history       *history.Writer
 	news          *news
-	stalls        witness.Stalls // watched only in the processes that run clients
-	lifelineBytes atomic.Int64   // that this process's clients have exchanged with lifelines
+	stalls        scribe.Stalls // watched only in the processes that run clients
+	lifelineBytes atomic.Int64  // that this process's clients have exchanged with lifelines
 	// abandon ends this process, and so its machine's part, with an error.
 	abandon context.CancelCauseFunc
 	// zero is the scenario's time zero, on the monotonic clock.

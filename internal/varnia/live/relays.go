@@ -16,7 +16,7 @@ import (
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/varnia/scribe"
 )
 
 // A packedRelay is one of the relays in this process.
@@ -93,7 +93,7 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	for i := range min(len(portals), uplink.MaxEnrollers) {
 		cfg.Link.Enrollers = append(cfg.Link.Enrollers, portals[(own+i)%len(portals)].Addr.String())
 	}
-	logWrite, carry := witness.Relay(c.history, who(r.Member)), func(conn net.Conn) net.Conn { return conn }
+	logWrite, carry := scribe.Relay(c.history, who(r.Member)), func(conn net.Conn) net.Conn { return conn }
 	if r.Hostile && !r.Fake {
 		cfg.Host = eye.Tap(who(r.Member), cfg.Host)
 		behaviours, wake := c.Scenario.Censor.RelayBehaviours, c.at(c.Scenario.Censor.Wake.Duration)
@@ -125,7 +125,7 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 			c.history.Log(history.Recognised{At: time.Now(), Addr: r.Addr, From: peer.String()})
 		}
 	}
-	cfg.Hooks.Status = witness.Status(c.history, who(r.Member))
+	cfg.Hooks.Status = scribe.Status(c.history, who(r.Member))
 	return cfg
 }
 

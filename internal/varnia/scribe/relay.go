@@ -1,6 +1,6 @@
-// Package witness turns what relays and clients tell their hooks into events of
+// Package scribe turns what relays and clients tell their hooks into events of
 // a history, timestamped with true time. It passes on raw records, and judges nothing.
-package witness
+package scribe
 
 import (
 	"slices"

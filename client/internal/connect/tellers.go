@@ -20,9 +20,9 @@ import (
 // maxDialForTime leaves most of P1's 30 s for the rest of a lookup.
 const maxDialForTime = 15 * time.Second
 
-// witnesses are those whom one lookup asks the time when the council is silent: every gateway, and a portal, which
+// tellers are those whom one lookup asks the time when the council is silent: every gateway, and a portal, which
 // gateways cannot silence. They are asked in the background. Calls of its methods must not overlap.
-type witnesses struct {
+type tellers struct {
 	client *Client
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -45,9 +45,9 @@ type witnesses struct {
 	council atomic.Bool // some gateway brought its time after all
 }
 
-// newWitnesses asks nobody yet. The caller must dismiss them.
-func (c *Client) newWitnesses(ctx context.Context) *witnesses {
-	w := &witnesses{client: c, tried: map[record.Key]bool{}}
+// newTellers asks nobody yet. The caller must dismiss them.
+func (c *Client) newTellers(ctx context.Context) *tellers {
+	w := &tellers{client: c, tried: map[record.Key]bool{}}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	w.untimed, w.timed = context.WithCancel(w.ctx)
 	w.portalWanted, w.enough = context.WithCancel(w.untimed)
@@ -55,14 +55,14 @@ func (c *Client) newWitnesses(ctx context.Context) *witnesses {
 	return w
 }
 
-func (w *witnesses) ask(question func()) {
+func (w *tellers) ask(question func()) {
 	w.asked++
 	w.asking.Go(question)
 }
 
 // fetchShard gets the replicas' addresses meanwhile, which spares the lookup two round trips. It returns
 // a function that waits for them, unless they prove to be another epoch's. An unlikely date is not worth it.
-func (w *witnesses) fetchShard(id *wallet.Identity) (await func()) {
+func (w *tellers) fetchShard(id *wallet.Identity) (await func()) {
 	servers, fetched := w.client.servers, make(chan struct{})
 	epoch := servers.Epoch()
 	w.client.wg.Go(func() {
@@ -79,22 +79,22 @@ func (w *witnesses) fetchShard(id *wallet.Identity) (await func()) {
 }
 
 // untilTold returns a context that ends once the council has told the time, or a portal has and every gateway has had its try.
-func (w *witnesses) untilTold() context.Context {
+func (w *tellers) untilTold() context.Context {
 	ctx, cancel := context.WithCancel(w.untimed)
 	context.AfterFunc(w.portalWanted, func() { context.AfterFunc(w.councilWanted, cancel) })
 	return ctx
 }
 
 // await returns once all that were asked have answered, or had their time.
-func (w *witnesses) await() { w.asking.Wait() }
+func (w *tellers) await() { w.asking.Wait() }
 
-func (w *witnesses) dismiss() {
+func (w *tellers) dismiss() {
 	w.cancel()
 	w.await()
 }
 
-// judge passes on the outcome of a lookup, unless a witness says that one of its leases has ended.
-func (w *witnesses) judge(r discover.Result, err error) (discover.Result, error) {
+// judge passes on the outcome of a lookup, unless a teller says that one of its leases has ended.
+func (w *tellers) judge(r discover.Result, err error) (discover.Result, error) {
 	if w.council.Load() {
 		return r, err
 	}
@@ -103,7 +103,7 @@ func (w *witnesses) judge(r discover.Result, err error) (discover.Result, error)
 
 // askUsual reports whether the usual gateways bring the council's time within their turn. It calls late if that is overdue.
 // The question stays open until askGateways ends, since only the line may be slow. To give it up would cost its connections too.
-func (w *witnesses) askUsual(late func()) (told bool, _ error) {
+func (w *tellers) askUsual(late func()) (told bool, _ error) {
 	ended := make(chan error, 2)
 	w.ask(func() {
 		told, err := w.client.servers.AskUsualTime(w.councilWanted, late, func() { ended <- nil })
@@ -115,7 +115,7 @@ func (w *witnesses) askUsual(late func()) (told bool, _ error) {
 }
 
 // askGateways gives the council only a second, so that each gateway's own time comes back promptly.
-func (w *witnesses) askGateways() {
+func (w *tellers) askGateways() {
 	w.ask(func() {
 		defer w.councilTried()
 		w.poll(w.councilWanted, time.Second)
@@ -123,13 +123,13 @@ func (w *witnesses) askGateways() {
 }
 
 // poll reports whether some gateway brings the council's time.
-func (w *witnesses) poll(ctx context.Context, wait time.Duration) bool {
+func (w *tellers) poll(ctx context.Context, wait time.Duration) bool {
 	told := w.client.servers.PollTime(ctx, wait, &w.doubts)
 	w.noteCouncil(told)
 	return told
 }
 
-func (w *witnesses) noteCouncil(told bool) {
+func (w *tellers) noteCouncil(told bool) {
 	if told {
 		w.council.Store(true)
 		w.timed()
@@ -137,7 +137,7 @@ func (w *witnesses) noteCouncil(told bool) {
 }
 
 // askTunnel asks the portal at the end of the client's tunnel, if it has one, and only once.
-func (w *witnesses) askTunnel() {
+func (w *tellers) askTunnel() {
 	if w.byTunnel != nil {
 		return
 	}
@@ -149,7 +149,7 @@ func (w *witnesses) askTunnel() {
 }
 
 // askThrough dials the relays found and then those known, unless they have been tried, until some portal has told the time.
-func (w *witnesses) askThrough(found []record.Relay, unsure bool) {
+func (w *tellers) askThrough(found []record.Relay, unsure bool) {
 	w.askTunnel()
 	limit, first := timeToDial(w.client.servers.Line().RTT(), unsure), 0
 	for _, relay := range append(saved.Remember(found), w.client.snapshot().Relays...) {
@@ -173,7 +173,7 @@ func (w *witnesses) askThrough(found []record.Relay, unsure bool) {
 	}
 }
 
-func (w *witnesses) dial(ctx context.Context, relay wallet.Relay, attempt int) {
+func (w *tellers) dial(ctx context.Context, relay wallet.Relay, attempt int) {
 	if conn, err := w.client.dialRelay(ctx, relay, attempt, freezeGuess{}, nil); err == nil {
 		t := tunnel.Over(conn)
 		defer t.Close()
@@ -181,7 +181,7 @@ func (w *witnesses) dial(ctx context.Context, relay wallet.Relay, attempt int) {
 	}
 }
 
-func (w *witnesses) hear(ctx context.Context, t *tunnel.Client) {
+func (w *tellers) hear(ctx context.Context, t *tunnel.Client) {
 	if w.client.askPortalTime(ctx, t, &w.doubts) {
 		w.enough()
 	}
