@@ -133,14 +133,21 @@ func (e Evidence) timeToReturn() time.Duration {
 // retry says what is lacking to show that the relay has failed once more since some time, by which it may have come back.
 func (e Evidence) retry(since time.Time) Verdict {
 	attempts := e.Relay.Attempts
-	switch i := slices.IndexFunc(attempts, func(a paths.Attempt) bool { return !machine.Latest(a.Began, a.Ended).Before(since) }); {
+	i := slices.IndexFunc(attempts, func(a paths.Attempt) bool { return !machine.Latest(a.Began, a.Ended).Before(since) })
+	switch {
 	case len(attempts) == 0 || i == 0:
+		return Verdict{}
 	case e.Now.Time.Before(since):
 		return Verdict{Lacks: Failures, At: since}
 	case i < 0:
 		return Verdict{Lacks: Failures, Dials: 1}
-	case e.Now.Time.Before(e.weigh(attempts[i]).overdue):
-		return Verdict{Lacks: Failures, At: e.weigh(attempts[i]).overdue}
+	}
+	a := attempts[i]
+	if a.Tried == machine.Never && e.doubtIsOver() { // It may never leave.
+		a.Tried = a.Began.Add(timing.Settle)
+	}
+	if overdue := e.weigh(a).overdue; e.Now.Time.Before(overdue) {
+		return Verdict{Lacks: Failures, At: overdue}
 	}
 	return Verdict{}
 }

@@ -94,3 +94,22 @@ func TestDialsThatHaveNotLeftAreNoEvidence(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3550. A payment that had to wait for its puzzle needs one more failure, which such dials never give.
+func TestDialsThatNeverLeaveHoldNobodyPastTheBoundOnDoubt(t *testing.T) {
+	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.TLS, kinds.UDP, kinds.Punched} {
+		w := newWorld(1)
+		r := w.know(carrier)
+		w.vouchers = 0
+		w.launch()
+		w.run(3 * time.Second) // The connection is so young that its stall is remembered.
+		w.dialsWake = w.now.Add(time.Hour)
+		w.set(r, blocked)
+		if w.run(timing.DoubtBound); w.offered || w.paid > 0 {
+			t.Errorf("%v: it paid without evidence", carrier)
+		}
+		if !w.within(3*w.puzzle, func() bool { return w.offered }) {
+			t.Errorf("%v: it stays: %s", carrier, w.lastEvidence())
+		}
+	}
+}
