@@ -16,7 +16,7 @@ func (e Evidence) passedBy() time.Time {
 	if !e.Relay.Connected {
 		began = began.Add(e.roundTrip()) // It may have begun while the first dial's answer was on its way.
 	}
-	if e.Fact.Carrying().After(e.Fact.Since()) && slices.ContainsFunc(e.Relay.Attempts, heldByPortal) {
+	if e.Fact.Carrying().After(e.Fact.Since()) {
 		began = machine.Latest(began, e.portalExplainsUntil())
 	}
 	began = machine.Latest(began, e.Excused)
@@ -27,10 +27,15 @@ func (e Evidence) passedBy() time.Time {
 }
 
 // portalExplainsUntil returns how long a busy portal could have been the whole fault. It can stall a connection,
-// but cannot keep dials from reaching the relay, unless they need its call.
+// and behind NAT hold up a call, but cannot otherwise keep dials from reaching the relay.
 func (e Evidence) portalExplainsUntil() time.Time {
 	until := e.Now.Surely(e.Fact.Carrying()).Add(e.Fact.Gap())
-	if e.silent() && !e.Relay.Punched {
+	switch held := slices.ContainsFunc(e.Relay.Attempts, heldByPortal); {
+	case !held && e.Relay.Punched:
+		return machine.Earliest(until, e.Relay.Introduced.Add(e.roundTrip()))
+	case !held:
+		return time.Time{}
+	case e.silent() && !e.Relay.Punched:
 		return machine.Earliest(until, e.Relay.Dialled.Add(e.roundTrip()))
 	}
 	return until

@@ -78,3 +78,27 @@ func TestALateHoleIsWaitedForButHoldsNobody(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3551. The stall is too short to end the portal's run. Behind NAT it holds up the first dial's call, so that dial says nothing of the path.
+func TestAPortalsStallIsNotAddedToAPassingFault(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2 * seeds()) {
+		w := newWorld(seed)
+		w.rtt = 50*time.Millisecond + w.upTo(200*time.Millisecond)
+		carrier := pick(w, kinds.TCP, kinds.TLS, kinds.UDP, kinds.Punched, kinds.Punched, kinds.Punched)
+		r := w.know(carrier)
+		w.every(timing.AskEvery, func() { w.watch(r) })
+		w.launch()
+		w.run(5*time.Second + w.upTo(30*time.Second))
+		stall, fault := 500*time.Millisecond+w.upTo(2*time.Second), timing.Settle-w.upTo(500*time.Millisecond)
+		w.setPortal(r.portal, stalled)
+		w.run(stall)
+		w.setPortal(r.portal, works)
+		w.set(r, blocked)
+		w.run(fault)
+		w.set(r, works)
+		if w.run(timing.MoveLife); w.paid > 0 || !w.online() {
+			t.Errorf("seed %d, %v: a stall of %v and a fault of %v cost %d, and it is back: %v", seed, carrier, stall, fault, w.paid, w.online())
+		}
+	}
+}

@@ -30,6 +30,7 @@ type tries struct {
 	pressedAt  time.Time     // when the last of them were
 	first      time.Time     // when the first round began
 	sent       time.Time     // when a packet of any first left
+	introduced time.Time     // see Record
 	unanswered time.Time     // when the first began since any last had an answer
 	round      time.Time     // when the last did
 	reached    tunnel.Stage  // the furthest that any has got
@@ -233,6 +234,7 @@ func (m *Machine) Sent(e machine.Sent) {
 func (m *Machine) Introduced(e machine.Introduced) {
 	if r, i := m.findDial(e.ID); r != nil {
 		r.open[i].began, r.open[i].guessed, r.holeless = m.step.Time, false, false
+		r.introduced = cmp.Or(r.introduced, m.step.Time)
 		if r.open[i].tried != machine.Never { // Its flight goes again now. A frugal one has yet to be sent.
 			r.open[i].tried = m.step.Time
 		}

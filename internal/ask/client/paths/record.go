@@ -101,6 +101,7 @@ type Record struct {
 	Lost       time.Time     // when the present fault began: that is Since, unless a connection has worked or another fault has ended in between
 	Dialled    time.Time     // since when every dial has failed; zero if the relay is suspect, and has answered since the launch
 	Unanswered time.Time     // since when no dial has had any answer, whether or not it is suspect
+	Introduced time.Time     // when a relay behind NAT first opened a hole for one; zero if it has not
 	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	Lag        time.Duration // how much later than its receipts the datagrams of a relay behind NAT have come
 	Saved      saved.Relay
@@ -120,7 +121,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	}
 	attempts := append(make([]Attempt, 0, len(r.failed)+len(r.open)), r.failed...)
 	rec := Record{Attempts: attempts, Saved: r.Relay, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
-	rec.Unmet, rec.Punched, rec.Lag = r.unmet, r.punched(), r.lag
+	rec.Unmet, rec.Punched, rec.Introduced, rec.Lag = r.unmet, r.punched(), r.introduced, r.lag
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
