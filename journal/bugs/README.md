@@ -660,11 +660,9 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3100](3100-trying-to-break-the-councils-pipeline.md) Trying to break the council's queue and pipeline: bugs 3100 to 3103, of which the first let one member stop the rest.
 - [3200](3200-trying-to-make-people-pay.md) Trying to make people pay by mistake: three ways in which a fault got less than its 5 s, and a page behind a test's download.
 - [3120](3120-trying-to-break-quick-verdicts.md) Trying to break the quicker verdicts: seven faults mended, and a sibling that is too slow.
-- [3083](3083-a-relay-on-a-full-line.md) A relay on a line of 6 KB/s is now and then replaced (open).
 - [3311](3311-relays-on-starved-machines.md) A relay that kept standing still was replaced as soon as its uplink ended.
 - [3084](3084-late-answers-behind-nat.md) Answers from behind NAT that are 4 s late cost a voucher. The relay's own datagram now measures the delay.
 - [3083](3083-a-relay-on-a-full-line.md) A relay on a line of 6 KB/s was now and then replaced: its portal's own handshakes filled the line.
-- [3311](3311-relays-on-starved-machines.md) A relay that kept standing still was replaced as soon as its uplink ended.
-- [3084](3084-late-answers-behind-nat.md) Answers from behind NAT that are 4 s late can cost a voucher (open).
 - [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
+- [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
