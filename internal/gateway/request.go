@@ -22,7 +22,7 @@ func (g *gateway) parse(body []byte) (frontdoor.Job, error) {
 		if !g.plain && !frontdoor.ViaCDN(ctx) && req.Kind != message.KindClaim { // Its connection is its own.
 			return job(ctx)
 		}
-		return g.parking.Serve(ctx, frontdoor.CallerOf(ctx).Addr(), req, job)
+		return g.parking.Serve(ctx, frontdoor.CallerOf(ctx).Addr(), frontdoor.OwnerOf(ctx), req, job)
 	}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
@@ -95,5 +96,21 @@ func TestOnlyAGatewayThatHasAcceptedIsExcused(t *testing.T) {
 		if got := v.Now.Sub(began); got != c.want {
 			t.Errorf("%+v: the second was dialled after %v", c, got)
 		}
+	}
+}
+
+// Each answers just before a third gateway would be asked, and only when it is the hedge. That wins the allowance back.
+func TestTwoGuardsThatTakeTurnsGainTwoSecondsInAll(t *testing.T) {
+	knownbug.Open(t, 3522, "they held")
+	const prompt, requests, without = 150 * time.Millisecond, 4, usuallyLate + 550*time.Millisecond
+	g, v := sixGateways()
+	var total time.Duration
+	for range requests {
+		second := g.Order(false)[1].URL
+		_, took := plead(g, &v, map[string]time.Duration{second: 500 * time.Millisecond, "c": prompt})
+		total += took
+	}
+	if total > requests*(without+prompt)+timing.DoorWait {
+		t.Errorf("they held %d requests for %v", requests, total)
 	}
 }

@@ -129,3 +129,14 @@ func TestABorderThatStopsTLSIsPassedOnAPoorLineAndBehindAProxy(t *testing.T) {
 		})
 	}
 }
+
+// Without the council, nothing shows the client that its line works.
+func TestABorderThatStopsTLSAndTheCouncilIsPassedBehindAProxy(t *testing.T) {
+	knownbug.Open(t, 3523, "it has no relay")
+	w, _ := onTLS(1, func(w *world) { w.earlyProxy = true })
+	w.stopsTLS, w.council = true, down
+	w.launch()
+	if !w.within(5*time.Minute, w.online) {
+		t.Errorf("it has no relay, and paid %d times", w.paid)
+	}
+}

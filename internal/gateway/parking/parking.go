@@ -13,14 +13,16 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/limit/holds"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 )
 
 const (
-	// keep is how long a request stays parked. It covers a sender's pause, and a slow line's round trip.
-	keep = 5 * time.Second
-	// Beyond maxParked a request keeps its connection. Beyond maxKept bytes of replies that await their claims, one is dropped.
-	maxParked, maxKept = 1 << 14, 32 << 20
+	// keep is how long a request stays parked. On a line that freezes a claim needs a new connection, and so three round trips.
+	keep = 20 * time.Second
+	// A parked request takes one of maxParked places, and another for each placeSize bytes of its reply.
+	// When there are none, the sender with the most loses one.
+	maxParked, placeSize = 1 << 14, 4 << 10
 )
 
 // A Job serves a request, and returns the encoded reply. It ends by itself, or soon after its context.
@@ -32,36 +34,38 @@ type Lot struct {
 	encode func(message.Reply) []byte
 	onPark func()
 	holds  *holds.Table
+	places *quota.Pool // never grown under the lock, which its evictions take
 
 	mu     sync.Mutex
 	parked map[message.Claim]*work
-	kept   int
 }
 
 type work struct {
-	end  func() // cancels it; called once, when nobody can have its reply any more
-	done chan struct{}
+	owner quota.Owner
+	end   func() // cancels it; called once, when nobody can have its reply any more
+	done  chan struct{}
 
 	// These are under the Lot's lock, until it is done and not parked.
 	reply  []byte
-	expiry *time.Timer // nil unless it is parked
-	kept   int
+	place  *quota.Claim // nil unless it is parked
+	claim  message.Claim
+	expiry *time.Timer
 }
 
 // New returns an empty Lot, whose work ends with ctx. It has its own replies encoded, and calls onPark for each request that it parks.
 func New(ctx context.Context, encode func(message.Reply) []byte, onPark func()) *Lot {
-	return &Lot{ctx: ctx, encode: encode, onPark: onPark, holds: holds.New(), parked: map[message.Claim]*work{}}
+	return &Lot{ctx: ctx, encode: encode, onPark: onPark, holds: holds.New(), places: quota.NewPool(maxParked), parked: map[message.Claim]*work{}}
 }
 
-// Serve answers a request that has come through one of a front's nodes. The job of one that may be parked gets none of ctx's values, and a claim's is not run.
-func (l *Lot) Serve(ctx context.Context, node netip.Addr, req *message.RawRequest, job Job) []byte {
+// Serve answers owner's request, which has come through one of a front's nodes. The job of one that may be parked gets none of ctx's values, and a claim's is not run.
+func (l *Lot) Serve(ctx context.Context, node netip.Addr, owner quota.Owner, req *message.RawRequest, job Job) []byte {
 	wanted := make(chan struct{})
 	defer l.holds.Enter(node, func() { close(wanted) })()
 	var w *work
 	var claim message.Claim
 	switch req.Kind {
 	case message.KindBatch, message.KindCall, message.KindCollect:
-		w = l.start(node, job)
+		w = l.start(node, owner, job)
 	case message.KindClaim:
 		if req.Decode(&claim) == nil {
 			w = l.take(claim)
@@ -83,21 +87,17 @@ func (l *Lot) lost() []byte {
 	return l.encode(message.Later(time.Second, "the request was not kept; send it again"))
 }
 
-func (l *Lot) start(node netip.Addr, job Job) *work {
+func (l *Lot) start(node netip.Addr, owner quota.Owner, job Job) *work {
 	ctx, cancel := context.WithCancel(l.ctx)
 	l.holds.Count(node, 1)
-	w := &work{done: make(chan struct{}), end: func() {
+	w := &work{owner: owner, done: make(chan struct{}), end: func() {
 		cancel()
 		l.holds.Count(node, -1)
 	}}
 	go func() {
 		defer close(w.done)
 		defer func() { recover() }() // As at the front door, a panic costs one request.
-		reply := job(ctx)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		w.reply = reply
-		l.charge(w)
+		l.finish(w, job(ctx))
 	}()
 	return w
 }
@@ -123,32 +123,40 @@ func (l *Lot) await(ctx context.Context, w *work, wanted <-chan struct{}) (reply
 	}
 }
 
-// park fails if there is no room, or no need.
+// park fails if its sender has no room, or there is no need.
 func (l *Lot) park(w *work) (claim message.Claim, ok bool) {
 	rand.Read(claim[:])
+	place := l.places.Take(w.owner, func() { l.drop(claim) })
+	if place == nil {
+		return claim, false
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.parked) >= maxParked || w.reply != nil {
+	if w.reply != nil {
+		place.Close()
 		return claim, false
 	}
 	l.parked[claim] = w
-	w.expiry = time.AfterFunc(keep, func() {
-		if l.take(claim) != nil {
-			w.end()
-		}
-	})
+	w.claim, w.place, w.expiry = claim, place, time.AfterFunc(keep, func() { l.drop(claim) })
 	return claim, true
 }
 
-// charge counts or drops the reply of work that has ended while parked. The lock must be held.
-func (l *Lot) charge(w *work) {
-	switch {
-	case w.expiry == nil:
-	case l.kept+len(w.reply) > maxKept:
-		w.reply = nil
-	default:
-		w.kept = len(w.reply)
-		l.kept += w.kept
+// finish stores a reply. If its work is parked, it is dropped unless its sender has room for it.
+func (l *Lot) finish(w *work, reply []byte) {
+	l.mu.Lock()
+	w.reply = reply
+	claim, place := w.claim, w.place
+	l.mu.Unlock()
+	if place != nil && !place.Grow(int64(len(reply)/placeSize)) {
+		l.drop(claim)
+	}
+}
+
+// drop ends the work that a claim is for, if that is still parked.
+func (l *Lot) drop(claim message.Claim) {
+	w := l.take(claim)
+	if w != nil {
+		w.end()
 	}
 }
 
@@ -160,8 +168,8 @@ func (l *Lot) take(claim message.Claim) *work {
 	if w != nil {
 		delete(l.parked, claim)
 		w.expiry.Stop()
-		l.kept -= w.kept
-		w.expiry, w.kept = nil, 0
+		w.place.Close()
+		w.place = nil
 	}
 	return w
 }

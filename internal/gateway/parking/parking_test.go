@@ -16,6 +16,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -66,7 +67,7 @@ func (c *cdn) post(body []byte, takes time.Duration) ([]byte, error) {
 	if err := wire.Unmarshal(body, req); err != nil {
 		return nil, err
 	}
-	return c.lot.Serve(ctx, netip.MustParseAddr("192.0.2.1"), req, func(ctx context.Context) []byte {
+	return c.lot.Serve(ctx, netip.MustParseAddr("192.0.2.1"), nil, req, func(ctx context.Context) []byte {
 		c.jobs.Add(1)
 		host.Sleep(ctx, takes)
 		return encode(message.Reply{Body: req.Body})
@@ -163,12 +164,14 @@ func TestAFrontWithNoLimitCostsFewClaims(t *testing.T) {
 }
 
 // parkOne returns the claim for a job that it has parked.
-func (c *cdn) parkOne(job Job) (claim *message.RawRequest, ok bool) {
+func (c *cdn) parkOne(job Job) (claim *message.RawRequest, ok bool) { return c.parkFor("", job) }
+
+func (c *cdn) parkFor(sender string, job Job) (claim *message.RawRequest, ok bool) {
 	wanted := make(chan struct{})
 	close(wanted)
 	ctx, cancel := context.WithTimeout(c.Context(), time.Millisecond)
 	defer cancel()
-	reply, parked := c.lot.await(ctx, c.lot.start(netip.Addr{}, job), wanted)
+	reply, parked := c.lot.await(ctx, c.lot.start(netip.Addr{}, quota.Owner{sender}, job), wanted)
 	if !parked {
 		return nil, false
 	}
@@ -176,7 +179,7 @@ func (c *cdn) parkOne(job Job) (claim *message.RawRequest, ok bool) {
 }
 
 func (c *cdn) isLost(claim *message.RawRequest) bool {
-	return bytes.Equal(c.lot.Serve(c.Context(), netip.Addr{}, claim, nil), c.lot.lost())
+	return bytes.Equal(c.lot.Serve(c.Context(), netip.Addr{}, nil, claim, nil), c.lot.lost())
 }
 
 func replyOf(size int) Job {
@@ -224,9 +227,10 @@ func TestWhatIsParkedIsBounded(t *testing.T) {
 			}
 		}
 		time.Sleep(2 * time.Second)
-		parked := len(claims)
-		if kept := len(slices.DeleteFunc(claims, c.isLost)); parked != maxParked || kept != maxKept/size || c.lot.kept != 0 {
-			t.Errorf("%d were parked, %d replies were kept, and %d bytes are left", parked, kept, c.lot.kept)
+		parked, held := len(claims), c.lot.places.Held()
+		kept := len(slices.DeleteFunc(claims, c.isLost))
+		if parked != maxParked || kept == 0 || kept*size > maxParked*placeSize || held != int64(kept*(1+size/placeSize)) || c.lot.places.Held() != 0 {
+			t.Errorf("%d were parked, %d replies were kept in %d places, and %d places are left", parked, kept, held, c.lot.places.Held())
 		}
 	})
 }
@@ -244,6 +248,44 @@ func TestAGatewayThatOnlyParksHoldsNobodyLonger(t *testing.T) {
 			})
 			if !errors.Is(err, refusal) || time.Since(began) > 6*time.Second || sent > 27 {
 				t.Errorf("%v after %d requests in %v", err, sent, time.Since(began))
+			}
+		})
+	}
+}
+
+// On a line that freezes, a claim needs a new connection: three round trips after the request was parked, and more after a loss.
+func TestAClaimOnASlowLineThatFreezesFindsItsReply(t *testing.T) {
+	for _, rtt := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second} {
+		for _, losses := range []time.Duration{0, 3 * time.Second, 7 * time.Second} {
+			withCDN(t, 1, false, func(c *cdn) {
+				claim, _ := c.parkOne(replyOf(1))
+				time.Sleep(400*time.Millisecond + 3*rtt + losses)
+				if c.isLost(claim) {
+					t.Errorf("with a round trip of %v, and %v for losses, it came too late", rtt, losses)
+				}
+			})
+		}
+	}
+}
+
+func TestAStrangerWhoNeverClaimsCostsNobodyElseAReply(t *testing.T) {
+	for _, size := range []int{1, 2 << 10, 32 << 10} {
+		withCDN(t, 1, false, func(c *cdn) {
+			const ownSize = 20 << 10
+			job := replyOf(size)
+			slow := func(ctx context.Context) []byte {
+				host.Sleep(ctx, time.Second)
+				return replyOf(ownSize)(ctx)
+			}
+			before, _ := c.parkFor("a person", slow)
+			for range maxParked {
+				c.parkFor("a stranger", job)
+			}
+			time.Sleep(1500 * time.Millisecond)
+			after, parked := c.parkFor("another", replyOf(ownSize))
+			time.Sleep(1500 * time.Millisecond)
+			if c.isLost(before) || !parked || c.isLost(after) {
+				t.Errorf("its replies of %d bytes took the others' room", size)
 			}
 		})
 	}
