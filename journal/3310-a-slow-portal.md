@@ -33,6 +33,8 @@ A portal that has been behind for 2 s of the last 5 is **strained**. [The protoc
 
 Not dialling suspects that nobody asks about was built too. It left dead relays in the reserve unfound, against `TestAStarvedPortalFindsTheDeadInTurn`, and was dropped unmeasured.
 
+The bound of a third did not hold as first built: see [3490](3490-breaking-prepared-homes-and-strain.md).
+
 ## Measured
 
 On four cores of a busy machine. Old and new ran in turn, and the shortage ends 37 s after the wave. Nobody paid by mistake, and no promise was violated. The first run of the old code and the second of the new had a full machine.

@@ -545,4 +545,5 @@ Read these first.
 - [3310](3310-a-slow-portal.md) A portal that is short of processors sends movers, lifeline calls and waiting relays to its siblings.
 - [3520](3520-breaking-claims-and-grace.md) A stranger or a slow line could lose a parked reply. Two guards can renew their grace, and a proxy can leave no way in (bugs 3520 to 3523).
 - [3490](3490-breaking-prepared-homes-and-strain.md) A flood at portals could steer a whole crowd to one. Prepared homes and pooled buffers held (bugs 3490 to 3492).
+- [3490](3490-breaking-prepared-homes-and-strain.md) A flood at portals could steer a whole crowd to one. Prepared homes and pooled buffers held (bugs 3490 to 3493).
 - [2460](2460-trying-to-break-relays-and-exits.md) Trying to break the fixes to relays, exits and `--tun`: four faults, and bugs 2460 to 2466.

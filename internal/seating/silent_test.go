@@ -197,20 +197,24 @@ func (n *network) percentAt(portal Key, movers int) int {
 	return 100 * sent / movers
 }
 
-// A censor who keeps its relays at one portal floods the others in turn. Were their open homes drawn again, all would end at that one.
-func TestStrainingPortalsInTurnDoesNotGatherOpenHomesAtAnother(t *testing.T) {
+// floodInTurn plays a censor who keeps its relays at one portal, and floods the others two at a time. If their open homes are drawn again, all end at that one.
+func floodInTurn(t *testing.T, effect func(*State, map[Key]bool)) {
 	n, portals := spreadOver(t, 6)
 	spared, others := portals[0], portals[1:]
 	for turn := range 60 {
-		n.SetStrained(map[Key]bool{others[turn%len(others)]: true, others[(turn+1)%len(others)]: true})
+		effect(n.State, map[Key]bool{others[turn%len(others)]: true, others[(turn+1)%len(others)]: true})
 		n.pass(n.set.Warmup)
 		n.pass(n.set.Warmup)
 	}
-	n.SetStrained(nil)
+	effect(n.State, nil)
 	n.pass(n.set.Warmup)
 	if got := n.percentAt(spared, 1000); got > 30 {
 		t.Errorf("one portal of six got %d%% of a crowd", got)
 	}
+}
+
+func TestStrainingPortalsInTurnDoesNotGatherOpenHomesAtAnother(t *testing.T) {
+	floodInTurn(t, (*State).SetStrained)
 }
 
 func TestOneStrainAsHomesArePreparedAndAnotherAsTheyOpenDoNotMultiply(t *testing.T) {
