@@ -53,7 +53,7 @@ Before / after:
 Fourteen more scenarios were run under form (a), one seed each. No peak rose, and of the means only `3-silent`'s, from 7.44% to 7.5%. Under `followed` the peak fell from 9.1% to 7.1%.
 
 **The price.** A home in a short seat has grants for 6 to 12 hours of a council's outage (bug 1430). It has the same relay again when the council is back, and pays nothing. The attempt counted 2.3% of homes in such a seat, and 18% at high churn; that was not measured again.
-After a restore that loses blocks, a short seat whose grants had ended may have been given again, so its home loses its relay. [Entry 2250](2250-a-restored-time-that-comes-in-steps.md) has what that took.
+After a restore that loses blocks, a short seat whose grants had ended may have been given again, so its home loses its relay. [Entry 2250](bugs/2250-a-restored-time-that-comes-in-steps.md) has what that took.
 
 **What is still open.** A home is refused within its budget if both its short seats' relays go within two epochs, or if it looks knocked out. To honour the whole budget with five seats, no grant could run over four epochs ahead, since the budget is full again four epochs after a death. That would cut every home's 72 hours to 24.
 A spent budget and a retired home still cost a voucher too.

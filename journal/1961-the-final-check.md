@@ -23,7 +23,7 @@ At first three more did not pass because of a change for [1415](bugs/1415-unknow
 ## The audit's failures
 
 - `TestAuditSiblings/unheard-and-apart` is bug [1960](bugs/1960-opened-just-after-a-cut.md).
-- `TestAuditFetchingAgain/portals-then-relays` is bug [2041](2041-no-council-and-two-lost-disks.md), in three runs of three.
+- `TestAuditFetchingAgain/portals-then-relays` is bug [2041](bugs/2041-no-council-and-two-lost-disks.md), in three runs of three.
 - `TestAuditCrashes/seven` twice had a member that was not healthy within 40 s, with a load average of over 300. It passed its 16 rounds on three cores of its own. That does not prove that load was the cause.
 
 ## The void trials

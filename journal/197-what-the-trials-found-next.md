@@ -21,7 +21,7 @@ ever used. Giving up those of its last seconds would narrow this, and was not tr
 Real power loss was not tried.
 
 **A download that broke** (`TestDownloadSurvivesItsRelays`, once, after that run). The demo's twenty relays are split among two portals and two carriers, and a successor kept its carrier sooner than its portal, where the session is.
-The logs support that cause without proving it. Running the test on one carrier at a time passed, but a reviewer rightly called that weaker. So the test is unchanged, and in a network of under 320 relays a successor now
+The logs support that cause without proving it. Running the test on one carrier at a time passed, but an independent model's review rightly called that weaker. So the test is unchanged, and in a network of under 320 relays a successor now
 keeps the portal first. Larger networks are as before: one whose portal has no reserve on a carrier still breaks downloads. The cure is to hand sessions from portal to portal.
 After that change the test passed 69 runs of 70. The other lost its download at the first kill, and **was not traced**. A unit test of the new rule passed without it too, and was dropped, so the rule has none.
 

@@ -6,7 +6,7 @@
 
 | not built | why |
 |---|---|
-| Pass through bb53a529's rules on the way from ec0de8b0's | It was the first draft. That step must be decided exactly as bb53a529 decides it, and so with bug [2002](2002-a-leap-of-time-left-a-member-behind.md). Members now list only the newest mark, and the middle step happens only where bb53a529 took it |
+| Pass through bb53a529's rules on the way from ec0de8b0's | It was the first draft. That step must be decided exactly as bb53a529 decides it, and so with bug [2002](bugs/2002-a-leap-of-time-left-a-member-behind.md). Members now list only the newest mark, and the middle step happens only where bb53a529 took it |
 | A second `hopscotch-replay`, built from bb53a529 | One more program to ship, for a few tests of a number |
 | Switch by the amendment that raises `min_revision` | The fixes would wait for the operators, and a change of rules would become reversible by a later amendment |
 | The council raises `min_revision` by itself | It would displace an amendment that operators were passing, and outdate their network files unasked |

@@ -1,6 +1,6 @@
 # 2460: Trying to break the fixes to relays, exits and `--tun`
 
-An independent model read the fixes of 432, 1404, 1455, 1895, 2061, 2081 and [2341](2341-a-blocked-volunteer.md), and aimed tests at them.
+An independent model read the fixes of 432, 1404, 1455, 1895, 2061, 2081 and [2341](bugs/2341-a-blocked-volunteer.md), and aimed tests at them.
 
 ## Fixed
 
@@ -20,7 +20,7 @@ An independent model read the fixes of 432, 1404, 1455, 1895, 2061, 2081 and [23
 | 2461 | A desktop that sends SIGTERM before systemd shuts down takes the `--tun` unit away, so the next boot is open | `kill` is documented to give the network back. Taking only Ctrl-C for that would end it, and leave a stopped service offline |
 | 2462 | A dead exit says `ok` while no client tries it, if it connects and carries nothing, or if under half of tries fail | Controls run only on clients' failures, and send nothing |
 | 2463 | If a sound egress reaches none of the default sites, one user's failures make it unhealthy for good | Its relays leave, so no client's success can end the doubt. Believing only controls that have once passed would miss an exit that was dead from the start |
-| 2464 | A port that never reopens costs six hours. One that is flooded for 80 s is left for up to three minutes | The council keeps the address for the old identity ([2081](2081-a-port-that-closes.md)). The flood is by reading |
+| 2464 | A port that never reopens costs six hours. One that is flooded for 80 s is left for up to three minutes | The council keeps the address for the old identity ([2081](bugs/2081-a-port-that-closes.md)). The flood is by reading |
 | 2465 | The new messages on the terminal, and the relay's page, are only in English | They are not among the translated phrases |
 | 2466 | Windows, a restart under `--tun`, and `join` under a service manager were only imitated | There was no such machine |
 

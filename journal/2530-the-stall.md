@@ -45,7 +45,7 @@ At first every delayed acknowledgement asked, and light use then redialled 63 ti
 
 ## What stands in the way
 
-**Processors.** 143 people who are cut off on three cores, of a host that was four times oversubscribed, in turn with d667d37d. The new side has the round's other changes too.
+**Processors.** 143 people who are cut off on three cores, of a host that was four times oversubscribed, in turn with d667d37d. The new side has the redesign's other changes too.
 
 | p99 by any path, s | | | |
 |---|---|---|---|

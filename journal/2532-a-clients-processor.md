@@ -23,7 +23,7 @@ Each row is the most that its change can have gained. None was timed alone, sinc
 
 ## Result
 
-Three runs each, in turn, on three cores of a host that was four times oversubscribed. The new side has all of the round's changes to that point.
+Three runs each, in turn, on three cores of a host that was four times oversubscribed. The new side has all of the redesign's changes to that point.
 
 | ms for each person cut off | | | |
 |---|---|---|---|

@@ -36,7 +36,7 @@ Hosts also probe and order themselves now. By hand that took two more rounds of 
 The spinning probe put the one that did at 0.81, in the middle. Hosts took 30 to 50% from about a fifth of the machines at any time, but only while they were partly idle: spinning, all had their eight cores.
 So we tried a probe that sleeps and wakes. It told machines apart well, from 281 to 1,261 µs for a sleep of 200. But the worst then were not those that had been worst ten minutes before, so it was dropped.
 
-What a host takes from a machine in calm is therefore mostly the time to wake a processor. In the twentieth, the machine that lost most had the shortest p90. The check at time zero counted it as lost power, and with last round's costs it would have refused all nine.
+What a host takes from a machine in calm is therefore mostly the time to wake a processor. In the twentieth, the machine that lost most had the shortest p90. The check at time zero counted it as lost power, and with the earlier costs it would have refused all nine.
 It now leaves that out, and has these costs, at a speed of 1:
 
 | ms that one person cut off adds | clients | relays | nodes | portals | members | gateways | lifelines |

@@ -27,7 +27,7 @@ The trial `overload-short-phones` gives them 0.6 of a core, where the wave would
 | before | 39.5, 31.3 s | never, 45.2 s | 3.4, 3.3; 28, 27 |
 | after | 11.4, 25.1 s | 29.5, 41.5 s | 1.5, 1.5; 12, 12 |
 
-The last of those shared its four cores with another run, by mistake. The trial itself passed on the round's last code with 33.8 s, against its term of 38, on a busy host. Without any throttle a person made 9 to 12 requests, so a starved client now does about the same work as any other, later. Nobody paid by mistake.
+The last of those shared its four cores with another run, by mistake. The trial itself passed on the latest code with 33.8 s, against its term of 38, on a busy host. Without any throttle a person made 9 to 12 requests, so a starved client now does about the same work as any other, later. Nobody paid by mistake.
 
 ## What is left
 

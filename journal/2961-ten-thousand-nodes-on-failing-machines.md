@@ -45,4 +45,4 @@ The code had the fix for [2802](bugs/2840-four-wasted-vouchers.md).
 **The violations come from the packing,** by inference: a volunteer starts one node, not 250. A node takes about 0.2 s of processor time to start.
 But the checker was right to count them, since it was told of no overload. We did not lengthen the 2 s afterwards. A run that could be clean needs about 60 nodes on eight cores, or restarts of one site at a time.
 
-The thousand machines of the brief would have cost 200 core-hours merely to start, and were not tried.
+The thousand machines that the requirements name would have cost 200 core-hours merely to start, and were not tried.

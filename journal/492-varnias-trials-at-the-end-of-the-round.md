@@ -1,4 +1,4 @@
-# 492: Varnia's trials at the end of the round
+# 492: Varnia's trials while the last fixes came in
 
 `varnia promises` was run on 12 cores of a shared machine, up to seven trials at once, while fixes were still landing. So **no one commit had them all.**
 Of its 130 fixed trials 125 were run, and six fresh random schedules. Seven repeats make 138 runs, and one more is under `trapped` below.

@@ -2,7 +2,7 @@
 
 For a contributor who wants to know why something is the way it is. Each entry records one decision or measurement: the problem, the
 options, their numbers, and what failed. Entries describe the code as it was when they were written, and many use [older words](#old-words).
-For what is true now, read [the docs](../docs/architecture.md). Entries for single bugs are in [bugs](bugs/README.md). Add each new entry to its folder's index; a test checks that.
+For what is true now, read [the docs](../docs/architecture.md). Entries for single bugs are in [bugs](bugs/README.md). Add each new entry to its folder's index, under the heading of its subject; a test checks that it is listed.
 
 ## The decisions that still hold
 
@@ -10,9 +10,12 @@ Read these first.
 
 - [001](001-the-job-and-the-target.md) The main job is the wait of a person who has no working relay, quoted beside the share of relays that the censor knows.
 - [900](900-the-client-decides-to-pay.md) The client alone decides to pay for a move, on a portal's signed facts. The ledger only checks. This is the central decision.
-- [910](910-the-clients-evidence.md) It pays only on evidence, and silence is none.
-- [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave.
+- [910](910-the-clients-evidence.md) It pays on evidence, and silence is none. Without any, it waits five minutes.
+- [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave. Only [late arrivals](2501-late-arrivals.md) are spared that.
 - [915](915-a-lifeline-of-plain-requests.md) A slow public lifeline carries the person meanwhile, so nothing irreversible is hurried.
+- [2530](2530-the-stall.md) The lifeline is dialled as soon as a relay's answer is overdue, so traffic does not wait for the verdict.
+- [2590](2590-tickets.md) A wave's public-key work is done in calm: clients get tickets, and [arm their vouchers](2560-armed-vouchers-and-bundles.md).
+- [2591](2591-turns-and-held-questions.md) A member holds a question until there is news, so clients do not poll.
 - [102](102-one-home-not-three.md) A person has one home, and no second relay.
 - [301](301-a-home-is-retired-and-no-relay.md) A blocked home is retired, so its informer learns no more.
 - [300](300-the-ladder-alone.md) People who keep being blocked climb a ladder of puzzles, and share homes only with others who did.
@@ -22,14 +25,12 @@ Read these first.
 - [920](920-eight-replicas.md) Each region has eight replicas, and one rule for catching up.
 - [240](240-cometbfts-own-node.md) The council runs on CometBFT's own node.
 - [005](005-directories-and-grants-are-issued-ahead.md) Directories and grants are issued days ahead, so the network outlasts the council's outage.
-- [931](931-a-quorum-of-witnesses.md) Portals and gateways witness the ledger, so a council that has gone back finds out.
-- [1407](1407-successors-after-a-restore.md) They keep its sealed blocks too, so a restore loses nothing.
+- [931](931-a-quorum-of-witnesses.md) Portals and gateways witness the ledger, so a council that has gone back finds out. They [keep its sealed blocks](1407-successors-after-a-restore.md) too, so a restore loses nothing.
 - [905](905-one-machine-for-a-relays-state.md) One pure machine decides whether a relay is alive.
 - [2300](2300-one-scheduler.md) One pure scheduler chooses among gateways, fronts and addresses.
 - [030](030-a-session-is-a-resumable-byte-stream.md) A session is a resumable byte stream, so a download outlives its relay.
-- [995](995-a-site-of-its-own.md) The default carrier is a real TLS site that needs no domain.
-- [935](935-a-whole-network-on-a-fake-clock.md) Faults are tested on whole networks under a fake clock.
-- [2740](2740-a-seed-for-every-world.md) One seed decides each such test, so that a failure can be repeated.
+- [995](995-a-site-of-its-own.md) The main carrier is a real TLS site that needs no domain, and [looks like Caddy](2280-a-name-that-no-scanner-has.md).
+- [935](935-a-whole-network-on-a-fake-clock.md) Faults are tested on whole networks under a fake clock. [One seed](2740-a-seed-for-every-world.md) decides each such test, so that a failure can be repeated.
 
 ## Goals and first design
 
@@ -43,13 +44,9 @@ Read these first.
 - [400](400-mixed-versions.md) Keeping old clients and relays working.
 - [940](940-one-revision-and-the-old-ledgers.md) One revision, and opening the old ledgers.
 - [2240](2240-the-rules-of-revision-4.md) One new set of the ledger's rules, and revision 4.
-- [2743](2743-a-second-reading-of-changed-tests.md) A second reading of changed tests and checkers.
-- [2400](2400-trying-to-break-the-restore.md) Trying to break the restore and the new rules: bugs 2400 to 2403.
 - [941](941-leaks-under-default-settings.md) Config files, secrets in errors, WebRTC, shares and expired certificates.
 - [942](942-the-verdicts-before-revision-3.md) Each promise's verdict before revision 3.
 - [943](943-waits-before-revision-3.md) The waits that were measured before revision 3.
-- [2590](2590-tickets.md) Tickets: symmetric keys got in calm, what they let a gateway link, and when a client does without.
-- [2760](2760-trying-to-break-short-moves.md) Trying to break short moves and tickets: bugs 2760 to 2765.
 - [3400](3400-tickets-from-the-document.md) The second client learns tickets from the document alone, and what that had wrong or left out.
 - [3402](3402-upgrading-with-people-online.md) A whole network of bb53a529 is upgraded with people online. Nothing is lost, but the changelog's steps were wrong.
 - [401](401-one-form-of-sealed-request.md) One form of sealed request.
@@ -69,6 +66,13 @@ Read these first.
 - [312](312-no-standby.md) Why a very slow council counts as down.
 - [970](970-the-councils-ceilings.md) Lifting the ceilings on vouchers, identities and snapshots.
 - [972](972-ten-thousand-moves-a-second.md) What a move and a voucher cost a member, and how many moves a council holds.
+- [2560](2560-armed-vouchers-and-bundles.md) Vouchers are armed in calm, and the proposer bundles short moves. What seven members then hold.
+- [2590](2590-tickets.md) Tickets: symmetric keys got in calm, what they let a gateway link, and when a client does without.
+- [2591](2591-turns-and-held-questions.md) A member answers in turns, holds questions without goroutines, and shares its room among gateways.
+- [2900](2900-a-queue-for-a-whole-wave.md) A queue for a whole wave, and applying moves beside consensus.
+- [3251](3251-a-members-garbage.md) Most of a member's garbage in a wave was copies of blocks and answers.
+- [1602](1602-attempts-on-the-councils-open-bugs.md) Attempts on the council's open bugs.
+- [1418](1418-vouchers-age-by-epochs-seen.md) Vouchers age by the epochs that the council has seen.
 
 ## Old disks and restores
 
@@ -83,7 +87,7 @@ Read these first.
 - [931](931-a-quorum-of-witnesses.md) Overlapping quorums of portals and gateways, in place of waiting for everyone (bugs 109, 207 and 342).
 - [932](932-rollbacks-that-nobody-can-see.md) Why 90, 109 and 317 are limits. *Partly superseded by [951](951-which-limits-hold.md).*
 - [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200. *Partly superseded by [951](951-which-limits-hold.md).*
-- [1407](1407-successors-after-a-restore.md) a restore lost all since its backup; witnesses now keep the blocks.
+- [1407](1407-successors-after-a-restore.md) A restore lost all since its backup; witnesses now keep the blocks.
 
 ## Threshold cryptography
 
@@ -131,8 +135,7 @@ Read these first.
 - [1063](1063-spreading-a-crowd.md) How far a crowd can be spread for nothing.
 - [2680](2680-second-rounds.md) Someone who is sent to a blocked relay leaves it for one that the crowd has tried. A shorter round was built, and withdrawn.
 - [3250](3250-homes-prepared-for-a-crowd.md) A crowd's homes are prepared during its 5 s. Scouts were tried again, and lost again.
-- [2841](2841-what-a-round-costs.md) What a round costs, round trip by round trip, and why a busy gateway multiplied it.
-- [3222](3222-two-rounds-on-real-processes.md) Two rounds on real processes: the client adds almost nothing to what its rule allows.
+- [1434](1434-homes-out-of-seats.md) Homes that are out of seats: short seats, and the vacated seat that lost.
 
 ## Puzzles
 
@@ -163,7 +166,7 @@ Read these first.
 - [292](292-a-pause-must-not-move-the-time.md) A paused member must not shift its clock.
 - [925](925-a-time-that-never-goes-back.md) After a large jump the council waits for its operators, so the time is never set back. *Partly superseded by [951](951-which-limits-hold.md).*
 - [962](962-who-ran-on-keeps-the-time.md) A node does not follow the council back, and half of the portals move the time only a little.
-- [926](926-late-is-not-down.md) A lookup asks its witnesses to the time at once, and waits for late replicas.
+- [926](926-late-is-not-down.md) A lookup asks all who can tell the time at once, and waits for late replicas.
 - [927](927-what-no-clock-can-tell.md) Which of the clocks' bugs are limits, and a relay's horizon. *Partly superseded by [951](951-which-limits-hold.md).*
 
 ## The client
@@ -182,44 +185,63 @@ Read these first.
 - [221](221-an-identity-before-its-relays.md) Saving an identity before opening its registrations. *Partly superseded by [255](255-a-contact-is-sealed-to-its-home.md)*.
 - [222](222-what-broke-the-deadline.md) Five attacks on that deadline.
 - [280](280-one-state-machine.md) The client as one state machine.
-- [281](281-four-ways-to-pay-by-mistake.md) Four ways in which clients spent vouchers by mistake.
 - [282](282-the-former-relay.md) Keeping the former relay as a candidate.
 - [285](285-one-hedged-post.md) Hedged requests, and retries that do not feed an overload.
 - [286](286-what-the-request-layer-could-not-lose.md) Cuts in the client's request layer.
 - [380](380-what-the-client-could-lose.md) More cuts in the client. It supersedes 286 on saved headers and shards.
-- [290](290-one-rule-for-paying.md) When a voucher is spent.
 - [1071](1071-a-tun-that-fails-closed.md) Carrying the whole device: failing closed, DNS, and changes of network.
 - [1072](1072-a-stack-that-holds-nothing.md) The TUN's memory and speed.
-- [1170](1170-following-the-guides.md) The guides followed from a release, each interface timed, and 100 portals.
 - [430](430-one-port-and-a-direct-list.md) HTTP on the proxy's port, and destinations that go direct.
 - [432](432-an-idle-client-hangs-up.md) An idle client closes its connection, and what a phone can tell it.
-- [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
-- [965](965-a-wave-or-one-path.md) A fault of one path is outwaited. Only a wave of blocks, which members count, is left at once. *Superseded by [1020](1020-every-block-is-outwaited.md).*
-- [966](966-no-room-and-mute-gateways.md) A relay must tell its portal that it has no room, and a client looks past gateways that ignore pings (bug 322).
 - [967](967-a-waiting-clients-work.md) What a waiting client added to an overload, the round trips that it now saves, and the targets that it still misses.
-- [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave (bug 324).
-- [1021](1021-other-wasted-vouchers.md) Vouchers spent on a silent portal's account or a dead successor's, and sound relays that were found gone.
 - [1022](1022-what-grew-with-the-wait.md) The work that grew with a client's wait, and a slack that outlived its cause.
 - [1024](1024-slack-and-a-waves-tail.md) Two bounds on slack, and a tail that was not explained.
 - [1130](1130-the-bound-on-slack.md) That tail is explained, and the bound on slack is kept.
 - [1131](1131-late-lookups.md) Which waits of a lookup a shaky line does not force.
-- [1132](1132-the-tail-on-rough-lines.md) Why a few people on rough lines wait for minutes.
-- [1133](1133-a-block-that-others-have-seen.md) Why a block that others have seen is outwaited afresh.
 - [1134](1134-old-against-new.md) The waits, timed in turn with 2c2c532b.
-- [1023](1023-a-relay-that-stands-still.md) Mere silence must last 5 s before a relay is gone.
-- [1120](1120-slow-is-not-broken.md) A relay that waits for a processor says so, and is kept.
-- [1121](1121-the-trials-of-overload.md) The trials of overload, and why bugs 31 and 50 stay open.
-- [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
 - [912](912-claiming-an-invitation.md) An invitation is claimed as soon as it is opened.
 - [990](990-links-that-survive-pasting.md) Links are base32, and end where their checksum fits.
+
+## Paying for a move
+
+- [900](900-the-client-decides-to-pay.md) The client decides to pay, and the ledger only checks. Why bug 323 is a limit.
+- [290](290-one-rule-for-paying.md) When a voucher is spent.
+- [281](281-four-ways-to-pay-by-mistake.md) Four ways in which clients spent vouchers by mistake.
+- [910](910-the-clients-evidence.md) The evidence on which a client pays, and what a joint simulation found in it.
+- [911](911-what-no-client-can-tell.md) Why what is left of bugs 44, 162, 281 and 322 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
+- [965](965-a-wave-or-one-path.md) A fault of one path is outwaited. Only a wave of blocks, which members count, is left at once. *Superseded by [1020](1020-every-block-is-outwaited.md).*
+- [966](966-no-room-and-mute-gateways.md) A relay must tell its portal that it has no room, and a client looks past gateways that ignore pings (bug 322).
+- [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave (bug 324).
+- [1021](1021-other-wasted-vouchers.md) Vouchers spent on a silent portal's account or a dead successor's, and sound relays that were found gone.
+- [1133](1133-a-block-that-others-have-seen.md) Why a block that others have seen is outwaited afresh.
+- [1132](1132-the-tail-on-rough-lines.md) Why a few people on rough lines wait for minutes.
+- [2500](2500-trials.md) Where a client's seconds went in a wave, and trials in place of a steady line.
+- [2501](2501-late-arrivals.md) People who come after a block borrow the wait of those who left.
+- [2263](2263-avoid-a-look.md) People who lost UDP paid for more relays over UDP.
+- [2841](2841-what-a-round-costs.md) What a round costs, round trip by round trip, and why a busy gateway multiplied it.
+- [3222](3222-two-rounds-on-real-processes.md) Two rounds on real processes: the client adds almost nothing to what its rule allows.
+
+## Gateways, fronts and CDNs
+
 - [991](991-a-gateway-signs-its-fronts.md) A gateway signs its own fronts, portals pass them on, and a client has several ways to each.
 - [992](992-requests-as-dns-queries.md) With consent, requests go as DNS queries while every front is blocked.
 - [1030](1030-a-resolver-proves-its-address.md) A resolver proves its address, so DNS amplifies nothing and its bounds are shared.
+- [1891](1891-no-survey-of-fronts.md) No survey of fronts (bugs 441 and 1448).
+- [2220](2220-servers-need-no-front.md) Servers reach a gateway by its own name.
 - [2300](2300-one-scheduler.md) One pure scheduler, with one budget, for gateways, fronts and addresses.
 - [2301](2301-a-bad-way-spoils-a-good-one.md) A banned name spoilt its neighbours, and a front's first address hid the rest.
 - [2302](2302-overload-was-called-censorship.md) Overload was called censorship.
 - [2303](2303-domains-in-reserve.md) A gateway replaces blocked domains of its own from a secret reserve, at a bounded pace.
-- [2263](2263-avoid-a-look.md) People who lost UDP paid for more relays over UDP.
+- [2420](2420-a-passing-cut-cost-a-term.md) Terms made a passing cut cost 30 s, and could crash the client; a dropped dial lost its turn.
+- [2422](2422-reports-and-the-reserve.md) False reports took away a front that no censor could block.
+- [2423](2423-what-is-open-at-the-fronts.md) Other forms of the fronts' faults: what held, and what is open.
+- [2322](2322-a-route-that-is-not-in-use.md) A change to a route that is not in use dropped a lifeline, and put off a move.
+- [2320](2320-few-connections-to-the-origin.md) A CDN allows few connections: the lifeline finds the ceiling by itself.
+- [2321](2321-a-cdns-other-limits.md) Small bodies, refusals, `Retry-After`, idle connections, clients' addresses and `/healthz`.
+- [2652](2652-a-gateways-cost.md) A gateway serves HTTP/2 itself, and lets a wave wait its turn.
+- [3280](3280-late-gateways-were-asked-twice.md) Late gateways were asked twice: one allowance of 2 s, and why lookups have none.
+- [3370](3370-few-connections-to-a-gateway.md) A gateway parks requests to free a CDN's connections, and a front's `Retry-After` is tested (bugs 2429 and 2431).
+- [3372](3372-borders-and-cdns-checked-again.md) The cases of borders and CDNs, run again, and what is still not so.
 
 ## The tunnel
 
@@ -246,15 +268,8 @@ Read these first.
 - [916](916-a-pass-is-a-pseudonym.md) Admitting people without learning who they are, and why passes are not blind.
 - [917](917-what-the-border-sees-of-a-client.md) What two habits of the client, and the lifeline, show a censor at the border.
 - [1151](1151-accounts-are-saved-ahead.md) A lifeline saves its accounts ahead, so a crash renews nothing.
-- [2420](2420-a-passing-cut-cost-a-term.md) Terms made a passing cut cost 30 s, and could crash the client; a dropped dial lost its turn.
-- [2422](2422-reports-and-the-reserve.md) False reports took away a front that no censor could block.
-- [2423](2423-what-is-open-at-the-fronts.md) Other forms of the fronts' faults: what held, and what is open.
-- [2320](2320-few-connections-to-the-origin.md) A CDN allows few connections: the lifeline finds the ceiling by itself.
-- [2321](2321-a-cdns-other-limits.md) Small bodies, refusals, `Retry-After`, idle connections, clients' addresses and `/healthz`.
-- [3370](3370-few-connections-to-a-gateway.md) A gateway parks requests to free a CDN's connections, and a front's `Retry-After` is tested (bugs 2429 and 2431).
-- [3371](3371-a-bad-line-is-no-reason-to-drop-tls.md) Loss, or a proxy's early "connected", no longer brings a dial without TLS (most of bug 2442).
-- [3372](3372-borders-and-cdns-checked-again.md) The cases of borders and CDNs, run again, and what is still not so.
-- [2322](2322-a-route-that-is-not-in-use.md) A change to a route that is not in use dropped a lifeline, and put off a move.
+- [2530](2530-the-stall.md) The stall from a block to the next byte, and what an early lifeline costs.
+- [2531](2531-a-lifelines-cost.md) What a person costs a lifeline, in requests and processor time.
 
 ## Portals and relays
 
@@ -271,7 +286,6 @@ Read these first.
 - [227](227-an-old-link-and-an-exit-status.md) A relay forgets its portals when its link changes.
 - [228](228-nat-pmp-from-a-library.md) NAT-PMP from a library, and no PCP. **Superseded by [385](385-what-the-tunnel-and-the-relay-gave-up.md)**.
 - [322](322-relays-that-die-together.md) Reporting together the relays that die together.
-- [900](900-the-client-decides-to-pay.md) The client decides to pay, and the ledger only checks. Why bug 323 is a limit.
 - [901](901-budgets-for-successors-in-doubt.md) Budgets for successors of relays that may be alive, from the model.
 - [905](905-one-machine-for-a-relays-state.md) One pure machine decides a relay's state, and the portal signs facts from it.
 - [906](906-what-no-portal-can-tell.md) Why what is left of bugs 47, 49, 324 and 348 cannot be fixed. *Partly superseded by [951](951-which-limits-hold.md).*
@@ -284,6 +298,15 @@ Read these first.
 - [1141](1141-whose-holes.md) Open bug 420: one member can use up a relay's holes.
 - [1081](1081-portals-share-and-drain.md) Portals learn their siblings, even out their relays, and drain. The bound on one operator.
 - [1082](1082-deny-lists-on-sighup.md) Deny lists, reloaded on SIGHUP.
+- [1023](1023-a-relay-that-stands-still.md) Mere silence must last 5 s before a relay is gone.
+- [1120](1120-slow-is-not-broken.md) A relay that waits for a processor says so, and is kept.
+- [1895](1895-a-dead-exit.md) A dead exit.
+- [2820](2820-what-an-exit-knows.md) What a portal knows of its exit: a vote for each user, and a warning where nothing is known (bugs 2462 and 2463).
+- [2930](2930-sites-that-have-worked.md) A control that may never have been in reach no longer condemns an exit alone (bug 2463).
+- [2931](2931-when-a-dead-relays-time-begins.md) A relay's silence is dated by the first traffic that it leaves unanswered.
+- [2932](2932-a-dead-relay-behind-nat.md) Giving a dead relay behind NAT 7 s, and not 20, was built and switched off (limit 421).
+- [2620](2620-handshakes-on-demand.md) A watched relay is dialled when a fact is needed.
+- [2622](2622-what-siblings-cost.md) A portal hears only of its own relays.
 
 ## Carriers
 
@@ -313,6 +336,11 @@ Read these first.
 - [1160](1160-large-replies-on-frozen-lines.md) Rosters come in parts on a line that freezes, and the lifeline changes its connections.
 - [1161](1161-what-a-prober-and-a-survey-give-away.md) Bugs 440 and 441: a prober fills a relay's bounds, and a survey marks a client.
 - [1163](1163-lost-queries.md) Bug 443: lost DNS queries keep a person with a blocked relay.
+- [1892](1892-a-border-that-blocks-tls.md) A border that blocks `tls`.
+- [2280](2280-a-name-that-no-scanner-has.md) Every relay on `tls` is Caddy, with a name that no scanner has.
+- [2281](2281-a-second-way-to-the-same-relay.md) A client tries a second way to the same relay before it pays.
+- [2282](2282-only-an-answer-is-progress.md) A block in one direction was noticed late, or never.
+- [3371](3371-a-bad-line-is-no-reason-to-drop-tls.md) Loss, or a proxy's early "connected", no longer brings a dial without TLS (most of bug 2442).
 
 ## Overload and quotas
 
@@ -324,22 +352,18 @@ Read these first.
 - [210](210-one-gate.md) One admission rule for every role.
 - [975](975-overload-that-fed-itself.md) The collapse of a starved wave, and a budget for a portal's checks.
 - [976](976-a-portal-and-a-gateway-at-full-size.md) A portal and a gateway at full size, and at ten times their capacity.
-- [2620](2620-handshakes-on-demand.md) A watched relay is dialled when a fact is needed.
 - [2621](2621-a-starved-portal.md) A starved portal recovers: turns, a turnstile, and no refusals by the clock.
-- [2622](2622-what-siblings-cost.md) A portal hears only of its own relays.
 - [977](977-where-a-waves-wait-goes.md) The steps of the wait in a wave, and what notices cost.
 - [261](261-limiters-that-are-not-twins.md) Why the limiters were not merged.
 - [390](390-what-the-servers-could-lose.md) Cuts in the portal, node, gateway and limiters.
 - [971](971-finish-what-was-begun.md) An overloaded council serves follow-ups first, and spreads its hints.
-- [2591](2591-turns-and-held-questions.md) A member answers in turns, holds questions without goroutines, and shares its room among gateways.
-- [2900](2900-a-queue-for-a-whole-wave.md) A queue for a whole wave, and applying moves beside consensus.
-- [3251](3251-a-members-garbage.md) Most of a member's garbage in a wave was copies of blocks and answers.
-- [2901](2901-five-times-the-wave.md) Five times the wave through real gateways, portals and relays: a void run.
+- [1121](1121-the-trials-of-overload.md) The trials of overload, and why bugs 31 and 50 stay open.
+- [2933](2933-a-portal-near-its-limit.md) What tipped two portals over in the whole country: fewer suspects, fewer dials, and less collecting.
+- [3310](3310-a-slow-portal.md) A portal that is short of processors sends movers, lifeline calls and waiting relays to its siblings.
 
 ## Performance
 
 - [072](072-where-the-crowd-waits.md) Where the wait went in the first version. **Superseded by [195](195-one-request.md)**.
-- [073](073-the-whole-country.md) Scaling to 2,000,000 clients.
 - [167](167-people-who-are-online.md) Measuring people who are already connected.
 - [211](211-where-the-processors-go.md) Servers' processor time for each ask.
 - [321](321-where-a-waves-processors-go.md) Processor time in a blocking wave.
@@ -350,18 +374,33 @@ Read these first.
 - [2382](2382-what-the-fixes-cost-in-a-wave.md) What the fixes of wrong answers cost in a wave: 6 s at p99.
 - [2750](2750-the-wait-after-the-redesign.md) The wait after the redesign: `wave` and `blind-wave`, in turn with bb53a529.
 - [3180](3180-three-waves-timed-again.md) `wave` and `blind-wave` timed again, and `rough-wave` at full size, where each run broke a promise.
-- [2500](2500-trials.md) Where a client's seconds went in a wave, and trials in place of a steady line.
-- [2560](2560-armed-vouchers-and-bundles.md) Vouchers are armed in calm, and the proposer bundles short moves. What seven members then hold.
-- [2530](2530-the-stall.md) The stall from a block to the next byte, and what an early lifeline costs.
-- [2531](2531-a-lifelines-cost.md) What a person costs a lifeline, in requests and processor time.
 - [2532](2532-a-clients-processor.md) A client's processor time for one move.
-- [2501](2501-late-arrivals.md) People who come after a block borrow the wait of those who left.
 - [2870](2870-a-clients-processor-again.md) A client's processor time again: shared hellos, and why BLS stays as it is.
 - [2871](2871-a-starved-client.md) A starved client never backed off, because Go's timers jump the queue.
 - [2872](2872-a-wave-at-the-doors.md) A wave at the lifelines' and gateways' doors, and why our HTTP/2 server stays.
-- [3280](3280-late-gateways-were-asked-twice.md) Late gateways were asked twice: one allowance of 2 s, and why lookups have none.
 - [3281](3281-what-is-left-of-a-phones-cost.md) What is left of a phone's cost, and a gateway's and a lifeline's on quiet cores.
-- [2652](2652-a-gateways-cost.md) A gateway serves HTTP/2 itself, and lets a wave wait its turn.
+
+## The whole country
+
+- [073](073-the-whole-country.md) Scaling to 2,000,000 clients.
+- [237](237-clocks-links-and-floods-across-machines.md) Clocks, links and floods across machines.
+- [980](980-rehearsing-the-surge.md) Rehearsing the surge at a tenth, on many machines.
+- [1010](1010-the-whole-country.md) The whole country: a failed try, and two fifths of it.
+- [1011](1011-work-that-nobody-awaits.md) A member's work that nobody awaits.
+- [1012](1012-idle-streams-to-gateways.md) Idle streams to gateways.
+- [1110](1110-the-whole-country-at-last.md) The whole country, run once: void, and why.
+- [981](981-a-cheaper-varnia.md) A cheaper Varnia.
+- [2361](2361-what-varnia-adds.md) What Varnia itself adds to a large run: memory, downloads, the warm-up and founding.
+- [2362](2362-slow-motion.md) Slow motion.
+- [2363](2363-unfit-machines.md) Finding an unfit machine before the wave, and what one person cut off costs.
+- [2710](2710-where-the-time-goes.md) Where the time goes in the whole country's wave.
+- [2711](2711-varnia-on-real-machines.md) Varnia on real machines: Go's runtime, founding, and why no probe finds the machine that will collapse.
+- [2712](2712-a-twentieth-in-real-time.md) A twentieth of the country in real time, after tickets, held questions and the early lifeline.
+- [2901](2901-five-times-the-wave.md) Five times the wave through real gateways, portals and relays: a void run.
+- [2960](2960-the-whole-country-in-real-time.md) The whole country in real time: where the time goes after the redesign.
+- [2961](2961-ten-thousand-nodes-on-failing-machines.md) 10,000 nodes on machines that lose power and links.
+- [2962](2962-all-of-surge.md) All of `surge` in real time, after the mends.
+- [3340](3340-a-harness-that-fits.md) Why a server had four of its eight cores, and how the country was packed to fit 2,048.
 
 ## How the tests work
 
@@ -379,30 +418,14 @@ Read these first.
 - [215](215-offers-from-outside.md) Checking offered vouchers with the second client. *Partly superseded by [290](290-one-rule-for-paying.md)*.
 - [235](235-what-excuses-a-spent-offer.md) When the second client excuses a spent voucher.
 - [236](236-the-second-client-on-every-carrier.md) The second client on all three carriers.
-- [237](237-clocks-links-and-floods-across-machines.md) Clocks, links and floods across machines.
-- [980](980-rehearsing-the-surge.md) Rehearsing the surge at a tenth, on many machines.
-- [1010](1010-the-whole-country.md) The whole country: a failed try, and two fifths of it.
-- [1011](1011-work-that-nobody-awaits.md) A member's work that nobody awaits.
-- [1110](1110-the-whole-country-at-last.md) The whole country, run once: void, and why.
-- [1012](1012-idle-streams-to-gateways.md) Idle streams to gateways.
-- [981](981-a-cheaper-varnia.md) A cheaper Varnia.
-- [2361](2361-what-varnia-adds.md) What Varnia itself adds to a large run: memory, downloads, the warm-up and founding.
-- [2362](2362-slow-motion.md) Slow motion.
-- [2363](2363-unfit-machines.md) Finding an unfit machine before the wave, and what one person cut off costs.
-- [2710](2710-where-the-time-goes.md) Where the time goes in the whole country's wave.
-- [2711](2711-varnia-on-real-machines.md) Varnia on real machines: Go's runtime, founding, and why no probe finds the machine that will collapse.
-- [2712](2712-a-twentieth-in-real-time.md) A twentieth of the country in real time, after tickets, held questions and the early lifeline.
-- [2960](2960-the-whole-country-in-real-time.md) The whole country in real time: where the time goes after the redesign.
-- [2961](2961-ten-thousand-nodes-on-failing-machines.md) 10,000 nodes on machines that lose power and links.
-- [2962](2962-all-of-surge.md) All of `surge` in real time, after the mends.
-- [3340](3340-a-harness-that-fits.md) Why a server had four of its eight cores, and how the country was packed to fit 2,048.
 - [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
 - [935](935-a-whole-network-on-a-fake-clock.md) A whole network on a fake clock.
 - [936](936-tiers-and-stages.md) Quick and slow tests, and CI's stages side by side.
 - [1000](1000-tests-that-failed-once.md) Tests that failed once.
-- [1100](1100-more-tests-that-failed-once.md) More tests that failed once, and the model run again
+- [1100](1100-more-tests-that-failed-once.md) More tests that failed once, and the model run again.
 - [2380](2380-a-gate-and-a-timed-suite.md) A gate that no slow host can fail, and a timed suite whose verdicts are kept.
 - [2467](2467-the-suites-before-and-after.md) The tests before and after the two suites, and how a failure could pass.
+- [2740](2740-a-seed-for-every-world.md) One seed decides each test on the fake clock.
 
 ## Test results and reviews
 
@@ -433,12 +456,21 @@ Read these first.
 - [488](488-the-promises-checked-at-the-end.md) A shortened outside check of the last code. It is later than 489 and 490.
 - [489](489-trials-of-the-last-fixes.md) Varnia's trials of the last fixes. It is later than 492.
 - [490](490-the-promises-checked-again.md) The outside check with every schedule, and the soak. It is later than 491.
-- [492](492-varnias-trials-at-the-end-of-the-round.md) Varnia's trials at the end of the round.
+- [492](492-varnias-trials-at-the-end-of-the-round.md) Varnia's trials while the last fixes came in.
 - [493](493-the-promises-checked-a-last-time.md) The sixth outside check of every promise. It is later than 494.
 - [495](495-what-the-fixes-cost-in-a-wave.md) What the fixes cost in a wave.
 - [1961](1961-the-final-check.md) The final check of these fixes.
 - [3430](3430-the-final-check-of-revision-4.md) The final check of revision 4: faults in the very second of a wave.
 - [2440](2440-an-attack-on-the-rules-for-paying.md) An attack on the new rules for paying and on the plain way: five faults, and what held.
+- [1893](1893-two-attempts-that-stopped-at-a-design.md) Bugs 78 and 432, as far as a design.
+- [1427](1427-five-faults-seen-once.md) Five faults that were each seen once: three explained, and two not.
+- [2743](2743-a-second-reading-of-changed-tests.md) A second reading of changed tests and checkers.
+- [2400](2400-trying-to-break-the-restore.md) Trying to break the restore and the new rules: bugs 2400 to 2403.
+- [2460](2460-trying-to-break-relays-and-exits.md) Trying to break the fixes to relays, exits and `--tun`: four faults, and bugs 2460 to 2466.
+- [2480](2480-trying-to-break-short-seats.md) Trying to break short seats: a guard that refused too many, and bug 2481.
+- [2760](2760-trying-to-break-short-moves.md) Trying to break short moves and tickets: bugs 2760 to 2765.
+- [3490](3490-breaking-prepared-homes-and-strain.md) A flood at portals could steer a whole crowd to one. Prepared homes and pooled buffers held (bugs 3490 to 3492).
+- [3520](3520-breaking-claims-and-grace.md) A stranger or a slow line could lose a parked reply. Two guards can renew their grace, and a proxy can leave no way in (bugs 3520 to 3523).
 
 ## Programs and documentation
 
@@ -471,6 +503,8 @@ Read these first.
 - [2991](2991-a-page-that-follows.md) A page that follows the client, and a terminal in the person's language.
 - [1002](1002-seeing-what-is-blocked.md) Seeing what is blocked.
 - [1080](1080-one-inventory.md) One inventory founds a network. What `approve` shows, and signed releases.
+- [1170](1170-following-the-guides.md) The guides followed from a release, each interface timed, and 100 portals.
+- [1347](1347-documents-that-disagree.md) Documents that disagree.
 
 ## Old words
 
@@ -488,62 +522,7 @@ Read these first.
 | carrier (for one connection), labels, stamp (of a flight) | connection, group IDs, timestamp |
 | stranger, door | scanner or unauthenticated peer, listener |
 | lane, cohort | roughly: rung, open home |
+| witness (to the time; of a silent relay; in Varnia) | teller; onlooker; package `scribe` |
 | homeful, sealed home | vouchers per home, closed home |
 | spare relay, suspect relay (in seating) | exposed, maybe blocked |
 | seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
-- [1891](1891-no-survey-of-fronts.md) No survey of fronts (bugs 441 and 1448).
-- [433](433-stalled-uploads-on-windows.md) Stalled uploads on Windows.
-- [1347](1347-documents-that-disagree.md) Documents that disagree.
-- [1893](1893-two-attempts-that-stopped-at-a-design.md) Bugs 78 and 432, as far as a design.
-- [1602](1602-attempts-on-the-councils-open-bugs.md) attempts on the council's open bugs.
-- [1832](1832-slow-disks-stall-the-council.md) slow disks stalled the council.
-- [1833](1833-a-drain-before-the-save.md) a drain ended before the witnesses had saved it.
-- [1892](1892-a-border-that-blocks-tls.md) A border that blocks `tls`.
-- [2280](2280-a-name-that-no-scanner-has.md) Every relay on `tls` is Caddy, with a name that no scanner has.
-- [2281](2281-a-second-way-to-the-same-relay.md) A client tries a second way to the same relay before it pays.
-- [2282](2282-only-an-answer-is-progress.md) A block in one direction was noticed late, or never.
-- [1894](1894-a-one-way-call.md) A one-way call loses its address.
-- [1895](1895-a-dead-exit.md) A dead exit.
-- [1896](1896-a-line-that-comes-after-boot.md) A line that comes after boot.
-- [2001](2001-root-could-not-restore-from-its-own-copy.md) root could not restore from its own copy.
-- [2141](2141-a-client-inside-anothers-tunnel.md) A client inside another's tunnel shows its relay to an egress (partly open).
-- [2142](2142-a-lookup-inside-the-tunnel.md) A lookup beside `--tun` fails while the relay is blocked.
-- [2061](2061-a-link-local-name-server.md) A link-local name server.
-- [2021](2021-slow-public-resolvers.md) No public resolver answered on a slow line.
-- [2022](2022-a-shard-full-of-ended-leases.md) A shard that is full of ended leases lists no more relays.
-- [1418](1418-vouchers-age-by-epochs-seen.md) Vouchers age by the epochs that the council has seen.
-- [2081](2081-a-port-that-closes.md) A relay whose port closes tries no other door.
-- [2022](2022-a-shard-full-of-ended-leases.md) A shard that is full of ended leases lists no more relays (open).
-- [1434](1434-homes-out-of-seats.md) Homes that are out of seats: short seats, and the vacated seat that lost.
-- [2480](2480-trying-to-break-short-seats.md) Trying to break short seats: a guard that refused too many, and bug 2481.
-- [2250](2250-a-restored-time-that-comes-in-steps.md) A restored council's time can come up in steps (partly open).
-- [1427](1427-five-faults-seen-once.md) Five faults that were each seen once: three explained, and two not.
-- [2023](2023-a-fresh-link-is-doubted.md) A true new link is doubted, and that is not taken back.
-- [2002](2002-a-leap-of-time-left-a-member-behind.md) a leap of time left a running member behind.
-- [2003](2003-a-removed-portal-was-restarted.md) a removed portal was restarted for ever.
-- [2041](2041-no-council-and-two-lost-disks.md) With no council, a relay and a portal that lose their disks serve nobody (open).
-- [2100](2100-an-eviction-that-went-unheard.md) A client that was uploading did not hear of its eviction.
-- [2101](2101-watchdogs-that-stopped-the-tests.md) The fake clock's watchdogs stopped the tests that they watched.
-- [2143](2143-a-closed-port-ends-a-call.md) One datagram to a closed port ends a UDP flow.
-- [2144](2144-doctor-and-a-revoked-link.md) `doctor` blames the line for a revoked link.
-- [2145](2145-the-last-status-after-stop.md) A listener is not told of `Stop`.
-- [2153](2153-a-lone-member-without-data.md) A lone member without data said that it was catching up.
-- [2220](2220-servers-need-no-front.md) Servers reach a gateway by its own name.
-- [2150](2150-joining-a-removed-portal.md) `join` cannot add a removed portal again.
-- [2151](2151-a-dead-link-for-volunteers.md) `standalone` prints a dead link for volunteers.
-- [2152](2152-standalone-restarts-a-removed-portal.md) `standalone` restarts a removed portal.
-- [2153](2153-a-lone-member-without-data.md) A lone member without data says that it is catching up (open).
-- [2154](2154-a-renamed-folder.md) A renamed `standalone` folder does not start.
-- [2102](2102-the-tun-was-its-own-guest.md) The TUN's own address was taken for a network of guests.
-- [2340](2340-a-mark-that-is-its-own-stamp.md) A private relay on Windows keeps its link when it loses its data.
-- [2341](2341-a-blocked-volunteer.md) A blocked volunteer was told that they help.
-- [2820](2820-what-an-exit-knows.md) What a portal knows of its exit: a vote for each user, and a warning where nothing is known (bugs 2462 and 2463).
-- [2930](2930-sites-that-have-worked.md) A control that may never have been in reach no longer condemns an exit alone (bug 2463).
-- [2931](2931-when-a-dead-relays-time-begins.md) A relay's silence is dated by the first traffic that it leaves unanswered.
-- [2932](2932-a-dead-relay-behind-nat.md) Giving a dead relay behind NAT 7 s, and not 20, was built and switched off (limit 421).
-- [2933](2933-a-portal-near-its-limit.md) What tipped two portals over in the whole country: fewer suspects, fewer dials, and less collecting.
-- [3310](3310-a-slow-portal.md) A portal that is short of processors sends movers, lifeline calls and waiting relays to its siblings.
-- [3520](3520-breaking-claims-and-grace.md) A stranger or a slow line could lose a parked reply. Two guards can renew their grace, and a proxy can leave no way in (bugs 3520 to 3523).
-- [3490](3490-breaking-prepared-homes-and-strain.md) A flood at portals could steer a whole crowd to one. Prepared homes and pooled buffers held (bugs 3490 to 3492).
-- [3490](3490-breaking-prepared-homes-and-strain.md) A flood at portals could steer a whole crowd to one. Prepared homes and pooled buffers held (bugs 3490 to 3493).
-- [2460](2460-trying-to-break-relays-and-exits.md) Trying to break the fixes to relays, exits and `--tun`: four faults, and bugs 2460 to 2466.

@@ -18,6 +18,6 @@
 
 **Fix.** There is one verdict, `unlisted`: the link names a server that is not known to be in the network now. It always says that the address may have been seen. The signatures, which were never released, are deleted, with the trimming of links that they had needed. The lists stay for one purpose: an old link does not send a client to a gateway that the council has removed.
 
-**Cost.** A true new link is warned of while the old fronts are blocked, until its front has shown the signed list. The warning is then taken back ([2023](../2023-a-fresh-link-is-doubted.md)). A signature would have spared that, but it has no date, so it would also have let a client go unwarned to a name that had been sold.
+**Cost.** A true new link is warned of while the old fronts are blocked, until its front has shown the signed list. The warning is then taken back ([2023](2023-a-fresh-link-is-doubted.md)). A signature would have spared that, but it has no date, so it would also have let a client go unwarned to a name that had been sold.
 
 **Tests.** `TestALinkWithARemovedGatewaysFrontIsWarnedOf`, `TestOnlyThePresentFrontsAreListed`, `TestARemovedGatewaysFrontsOutlastARestart`. The tests that told old from forged are deleted with that verdict, not passed.

@@ -1,6 +1,6 @@
 # 1772: Names after a kill and a reload
 
-An independent model's test of this round's fixes found it. After a kill and `nft flush ruleset`, DNS left for link-local and listed IPv6 resolvers, and over IPv4 from sockets that name an interface. Status said that the routes held.
+An independent model's test of the latest fixes found it. After a kill and `nft flush ruleset`, DNS left for link-local and listed IPv6 resolvers, and over IPv4 from sockets that name an interface. Status said that the routes held.
 
 **Cause.** The fix for [1254](1254-a-reload-after-a-kill.md) relied on routes. When an IPv4 lookup fails for a socket that names its interface, Linux takes the target to be on that link and sends all the same. No route can stop that.
 

@@ -640,6 +640,36 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [1934](1934-a-mended-clock-was-ignored.md) A mended clock was ignored.
 - [1960](1960-opened-just-after-a-cut.md) A connection that is opened just after a cut.
 - [1962](1962-repeated-outages-over-udp.md) Repeated outages stalled connections over UDP, since one refused strand broke a braid.
+- [433](433-stalled-uploads-on-windows.md) Stalled uploads on Windows.
+- [1832](1832-slow-disks-stall-the-council.md) Slow disks stalled the council.
+- [1833](1833-a-drain-before-the-save.md) A drain ended before the witnesses had saved it.
+- [1894](1894-a-one-way-call.md) A one-way call loses its address.
+- [1896](1896-a-line-that-comes-after-boot.md) A line that comes after boot.
+- [2001](2001-root-could-not-restore-from-its-own-copy.md) Root could not restore from its own copy.
+- [2002](2002-a-leap-of-time-left-a-member-behind.md) A leap of time left a running member behind.
+- [2003](2003-a-removed-portal-was-restarted.md) A removed portal was restarted for ever.
+- [2021](2021-slow-public-resolvers.md) No public resolver answered on a slow line.
+- [2022](2022-a-shard-full-of-ended-leases.md) A shard that is full of ended leases lists no more relays.
+- [2023](2023-a-fresh-link-is-doubted.md) A true new link is doubted, and that is not taken back.
+- [2041](2041-no-council-and-two-lost-disks.md) With no council, a relay and a portal that lose their disks serve nobody (open).
+- [2061](2061-a-link-local-name-server.md) A link-local name server.
+- [2081](2081-a-port-that-closes.md) A relay whose port closes tries no other door.
+- [2100](2100-an-eviction-that-went-unheard.md) A client that was uploading did not hear of its eviction.
+- [2101](2101-watchdogs-that-stopped-the-tests.md) The fake clock's watchdogs stopped the tests that they watched.
+- [2102](2102-the-tun-was-its-own-guest.md) The TUN's own address was taken for a network of guests.
+- [2141](2141-a-client-inside-anothers-tunnel.md) A client inside another's tunnel shows its relay to an egress (partly open).
+- [2142](2142-a-lookup-inside-the-tunnel.md) A lookup beside `--tun` fails while the relay is blocked.
+- [2143](2143-a-closed-port-ends-a-call.md) One datagram to a closed port ends a UDP flow.
+- [2144](2144-doctor-and-a-revoked-link.md) `doctor` blames the line for a revoked link.
+- [2145](2145-the-last-status-after-stop.md) A listener is not told of `Stop`.
+- [2150](2150-joining-a-removed-portal.md) `join` cannot add a removed portal again.
+- [2151](2151-a-dead-link-for-volunteers.md) `standalone` prints a dead link for volunteers.
+- [2152](2152-standalone-restarts-a-removed-portal.md) `standalone` restarts a removed portal.
+- [2153](2153-a-lone-member-without-data.md) A lone member without data said that it was catching up.
+- [2154](2154-a-renamed-folder.md) A renamed `standalone` folder does not start.
+- [2250](2250-a-restored-time-that-comes-in-steps.md) A restored council's time can come up in steps (partly open).
+- [2340](2340-a-mark-that-is-its-own-stamp.md) A private relay on Windows keeps its link when it loses its data.
+- [2341](2341-a-blocked-volunteer.md) A blocked volunteer was told that they help.
 - [2260](2260-a-dial-waits-out-several-stalls.md) People paid to leave a stalling relay that nobody blocked.
 - [2261](2261-twenty-thousand-worlds.md) What 20,000 random worlds found.
 - [2262](2262-a-block-counted-as-doubt.md) A block was counted as doubt.

@@ -4,7 +4,7 @@
 
 **How it showed.** A client whose fronts were blocked was given a true new link. It printed that the link may be forged, and then connected through its front. With the old front open there was no warning.
 
-**Cause.** The warning must come before an unknown server is shown the client's address, and nothing was printed when it ended. Since [1851](bugs/1851-a-rebuilt-gateway-forgets-its-fronts.md) a known gateway's new front was called out of date instead, though its signature does not say whether it is older or newer than those that the client has.
+**Cause.** The warning must come before an unknown server is shown the client's address, and nothing was printed when it ended. Since [1851](1851-a-rebuilt-gateway-forgets-its-fronts.md) a known gateway's new front was called out of date instead, though its signature does not say whether it is older or newer than those that the client has.
 
 **Fix.** A front that is known only by a listed gateway's signature is no fault until the council has answered and the listed gateways have been asked for their fronts. So the usual new link gets no warning.
 A new gateway or an unsigned front cannot be told from a forger's before it is asked, nor a front that is back in use from a dropped one. Those are still warned of first, and `connect` prints a line that takes it back. That log is only in English. The pages and the phone show only present warnings.
@@ -17,4 +17,4 @@ A new gateway or an unsigned front cannot be told from a forger's before it is a
 
 **Tests.** `TestAFreshLinkIsNotDoubtedWhileTheOldFrontsAreBlocked`, `TestAWarningAboutALinkIsTakenBackOnlyIfItProvesWrong`, `TestTheDoctorWarnsOfAnUnknownServerBeforeAskingIt`, and on real processes `TestNoWarningStandsAgainstATrueNewLink`.
 
-**Since then,** the signatures and their tests are deleted, with the difference between old and forged: see [1525](bugs/1525-a-true-link-called-forged.md).
+**Since then,** the signatures and their tests are deleted, with the difference between old and forged: see [1525](1525-a-true-link-called-forged.md).

@@ -12,7 +12,7 @@
 | Tell it at the first payment | One hostile user could have any relay's volunteer give up a good address |
 | Tell it once each of its homes is retired or has ended after a payment | Chosen. It is the evidence on which the council itself stops using the relay |
 
-**Fix.** The council's status of a relay has one more bit, which the portal passes on. The relay says `blocked`, with "probably", since people also pay to leave a poor line. It says nothing while others still use it ([2460](2460-trying-to-break-relays-and-exits.md)).
+**Fix.** The council's status of a relay has one more bit, which the portal passes on. The relay says `blocked`, with "probably", since people also pay to leave a poor line. It says nothing while others still use it ([2460](../2460-trying-to-break-relays-and-exits.md)).
 
 **What a hostile relay learns.** That a quarter of its people have moved. It could already see them go, and see its home end.
 

@@ -1,6 +1,6 @@
 # 2250: a restored council's time can come up in steps
 
-**Found by** asking what [short seats](1434-homes-out-of-seats.md#the-fix-short-seats) need of a restore that loses blocks.
+**Found by** asking what [short seats](../1434-homes-out-of-seats.md#the-fix-short-seats) need of a restore that loses blocks.
 
 **Cause.** Such a restore trusted the council's time to jump from the backup's to the present, which ends every seat whose grants have run out. But the state stays at the backup's time until a majority have reported, and for a moment one member's report can set it anywhere between. Three things followed.
 

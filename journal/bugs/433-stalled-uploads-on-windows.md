@@ -1,6 +1,6 @@
 # 433: Stalled uploads on Windows
 
-A model's [review of the limits](1150-the-last-of-the-wrong-answers.md) found it. On Windows, an upload whose site had stopped reading outlived a program that gave it up, and held one of the client's places.
+A model's [review of the limits](../1150-the-last-of-the-wrong-answers.md) found it. On Windows, an upload whose site had stopped reading outlived a program that gave it up, and held one of the client's places.
 
 **Cause.** The client learnt of a reset there only by reading, and it reads nothing while the site does not.
 

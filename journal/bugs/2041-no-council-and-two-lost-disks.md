@@ -2,7 +2,7 @@
 
 **Found by** the audit's schedule `TestAuditFetchingAgain/portals-then-relays`, which passed at ec0de8b0. With the council down, portals lost their disks, and then relays did. Every clock was right, but nobody was served until the council returned.
 
-**Cause.** This is the cost of the fix of [54](bugs/54-a-lost-horizon.md). A relay with no horizon takes only the council's time, and a portal with no disk has only a guess.
+**Cause.** This is the cost of the fix of [54](54-a-lost-horizon.md). A relay with no horizon takes only the council's time, and a portal with no disk has only a guess.
 
 **Open.** No repair was built. To that relay, two right clocks look like two that are equally slow, with which it would answer a recorded flight and so confirm itself to a censor. That is worse than a wait, so the fix stays.
 

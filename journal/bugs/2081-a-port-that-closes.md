@@ -1,6 +1,6 @@
 # 2081: A relay whose port closes tries no other door
 
-**Found by** an independent model's test of the fix of [1754](bugs/1754-a-new-address-on-the-lan.md), which mended only one cause of a closed port.
+**Found by** an independent model's test of the fix of [1754](1754-a-new-address-on-the-lan.md), which mended only one cause of a closed port.
 
 **How it showed.** On the fake clock, a default relay enrolled at an open port, which was then closed. In four minutes it tried no holes, in 2 runs of 2.
 
@@ -15,7 +15,7 @@
 | Let the council free the address at once | Not built. The wait keeps anyone from passing relays through one place faster than they are proven, and keeps a neighbour from taking it during a short outage |
 | Take the doors by turns, until the council has the relay at one | Chosen |
 
-**Fix.** The relay saves the door at which the council last had it, and starts there. It leaves a door 80 s after the portal has found it closed. At any other door it stays as long while the council does not take it, and then goes round. A first version waited 160 s, to outlast a router's lease. With the portal's own delay that passed four minutes in most runs, and it was needless, since the relay comes back. So whichever comes first wins: the old port opens, and it is the same relay again, or the address comes free after six hours, and it is a new one. Meanwhile it says `unreachable`, and names the port. Those hours are bug 2464: see [2460](2460-trying-to-break-relays-and-exits.md).
+**Fix.** The relay saves the door at which the council last had it, and starts there. It leaves a door 80 s after the portal has found it closed. At any other door it stays as long while the council does not take it, and then goes round. A first version waited 160 s, to outlast a router's lease. With the portal's own delay that passed four minutes in most runs, and it was needless, since the relay comes back. So whichever comes first wins: the old port opens, and it is the same relay again, or the address comes free after six hours, and it is a new one. Meanwhile it says `unreachable`, and names the port. Those hours are bug 2464: see [2460](../2460-trying-to-break-relays-and-exits.md).
 
 **A router that grants another port.** The relay used to give such a mapping back, and tell its volunteer to turn on what was on. It still prefers its own number, by any protocol. Failing that it takes the router's, saves it, and asks for the same after a restart. It changes to that port only once a portal has found the present one closed, since a router also refuses a port that is forwarded by hand. The mapping is kept while the identity changes, or a router that draws ports at random would never let it settle. The change costs a second puzzle.
 
