@@ -23,3 +23,25 @@ They must still answer, so nobody is locked out. Not giving it back when the two
 
 **3523: behind a proxy, no council means no plain way.** The client cannot tell that from an outage behind a proxy that answers early. To guess wrongly shows a relay to the border, which harms all its people for good, so the order of the promises favours waiting.
 But it is a bug and not a limit. An honest proxy could be told from an early one by a dial that must fail, and the rule also holds when a gateway answers and only the council is down. The person can run without the proxy. It had neither a row nor a line in the changelog.
+
+## What held
+
+| tried | result |
+|---|---|
+| The council carries out a move, and for 45 s every claim is lost. That is what a restart, a theft or a replay looks like to the client | One payment and a relay, in 20 worlds of 20: `TestAMoveWhoseClaimsAreLostIsPaidForOnce` |
+| A scratch build whose gateways park every waiting request after 25 ms, with the fixes above | Twelve tests of the testbed passed, once each. They cover frozen and very slow lines, relays behind NAT, blocked gateways and passing faults |
+| The wave behind three CDNs, on real processes and three cores, with the fixes | It passed, in one run. The slowest pages took 5.6, 5.3 and 2.4 s |
+
+These were only read:
+
+- **Time and hedging** run from the first request, and no claim restarts them. So parking can only widen a clock's bracket, and cannot put a hedge off.
+- **A stolen claim** gives a sealed reply, which the front would have carried anyway.
+- **Linking.** A claim is random, and goes by the same path as its request: direct, or through the tunnel. If the network changes between the two, the gateway can link both addresses, as it could when the request was sent again.
+- **Clients of bb53a529** take a parked reply for "busy". Rosters and releases are never parked.
+- **A dead gateway behind a live CDN** costs the 2 s of grace only if the CDN is silent, and then loses its place.
+- **A refused claim** is repeated every 0.2 to 0.4 s whatever wait was asked, for up to 10 s. So a ban can cost about 33 more requests for each parked one, which 3370's count leaves out. It is bounded, and was left.
+- **Bug 3402** was not fixed in the carrier. A hello with no name is refused as before, so P8 stands where bug 440 left it.
+
+**Changed tests** that were compared with fee3cec7: those of `gatewayhttp`, `lifelinehttp`, `schedule` and `discover`, the client's `plain_test.go`, and the CDN's wave. None has a looser limit. The wave's load is lighter, as 3370 says. `TestWhatIsParkedIsBounded` now checks the pool's 64 MiB, and that its places match the replies kept.
+
+**Not tried:** a flood, or a gateway killed between a request and its claim, on real processes; real programs of bb53a529 against a gateway that parks; strangers in many networks, who get a share for each.
