@@ -505,6 +505,7 @@ Read these first.
 - [1080](1080-one-inventory.md) One inventory founds a network. What `approve` shows, and signed releases.
 - [1170](1170-following-the-guides.md) The guides followed from a release, each interface timed, and 100 portals.
 - [1347](1347-documents-that-disagree.md) Documents that disagree.
+- [3610](3610-the-manual-read-again.md) The manual, read against the code of revision 4, and three things that were seen once.
 
 ## Old words
 
