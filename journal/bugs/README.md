@@ -333,8 +333,8 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [821](821-the-old-network-vouches.md) Bug 321: after a change of network, the old one's bytes vouched for the new.
 - [822](822-mute-gateways-restart-the-deadline.md) Bug 322: a relay and four mute gateways keep a client past the minute.
 - [823](823-a-move-that-was-just-given-up.md) Bug 323: a move that was given up can still be spent for 30 s (narrowed, open).
-- [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for long, or between two handshakes, costs vouchers (open, but narrower).
-- [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked (open, but narrower).
+- [824](824-a-port-shut-long-or-briefly.md) Bug 324: a port that is shut for long, or between two handshakes, costs vouchers. What is left is a limit.
+- [825](825-a-shut-ingress.md) Bug 325: a shut ingress makes a sound relay look blocked.
 - [826](826-a-very-slow-reader.md) Bug 326: a very slow reader loses the end of a transfer. **Superseded by [985](../985-no-worse-than-a-direct-connection.md)**.
 - [827](827-a-move-with-an-invitation.md) Bug 327: a move that was paid with an invitation lacked the fixes of bugs 274 and 277.
 - [828](828-an-earlier-invitation-again.md) Bug 328: an earlier invitation was taken again.
