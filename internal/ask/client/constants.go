@@ -20,6 +20,8 @@ const (
 	lastRound = 2
 	// flights is the most times that one dial waits for its relay: for the disguise, the relay's key and the portal's.
 	flights = 3
+	// callTrips is the most round trips from the first dial of a relay behind NAT to its receipt, if nothing holds that up.
+	callTrips = 5
 )
 
 // Controls.

@@ -19,6 +19,9 @@ func (e Evidence) passedBy() time.Time {
 	if e.Fact.Carrying().After(e.Fact.Since()) {
 		began = machine.Latest(began, e.portalExplainsUntil())
 	}
+	if r := e.Relay; r.Punched && r.Introduced.Sub(r.Dialled) > callTrips*e.Line.RTT { // No fact tells of a stall before the portal's run.
+		began = machine.Latest(began, machine.Earliest(e.runBegan(), r.Introduced).Add(e.roundTrip()))
+	}
 	began = machine.Latest(began, e.Excused)
 	if e.outwaitedByOthers() {
 		return began

@@ -102,3 +102,25 @@ func TestAPortalsStallIsNotAddedToAPassingFault(t *testing.T) {
 		}
 	}
 }
+
+// The app is opened during the stall, and nobody has asked about the relay. So no fact tells of it.
+func TestNorIsAStallFromBeforeThePortalsRun(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2 * seeds()) {
+		w := newWorld(seed)
+		w.rtt = 50*time.Millisecond + w.upTo(300*time.Millisecond)
+		r := w.know(kinds.Punched)
+		w.launch()
+		w.run(25*time.Second + w.upTo(time.Second))
+		w.setPortal(r.portal, stalled)
+		w.launch()
+		w.run(300*time.Millisecond + w.upTo(2200*time.Millisecond))
+		w.setPortal(r.portal, works)
+		w.set(r, blocked)
+		w.run(timing.Settle - w.upTo(500*time.Millisecond))
+		w.set(r, works)
+		if w.run(timing.MoveLife); w.paid > 0 || !w.online() {
+			t.Errorf("seed %d: it paid %d, and is back: %v", seed, w.paid, w.online())
+		}
+	}
+}
