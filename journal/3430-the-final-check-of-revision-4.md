@@ -39,3 +39,27 @@ The first guess, that busy cores were the cause, was wrong. Portals could send t
 | `TestASilentConnectionIsNotUsedAgain` | The replacement follows the rule, and catches the same flaw. But it no longer showed that the next request succeeds | A test of that name does again. Both fail if the rule is taken out |
 | 1447's test | Looser: it awaited the decision, and not the payment | Its network now has open ports, and it demands one payment and a page |
 | 2443's marked test | It could not have passed after a fix | It is the same test with STUN down for all, so 1447's is its control |
+| `TestAWaveBehindACDNWithEveryLimitHasTrafficWithin8Seconds` | Its puzzles were made cheap, and its cases run in turn, after it had failed ([3370](3370-few-connections-to-a-gateway.md)). Sound: both only free the machine, and each network has the same people, limits and deadlines | |
+| `TestStrainTakesAMajorityAndCountsOnlyAtAFewPortals`, `TestWhatIsParkedIsBounded`, Varnia's measurement of clocks | They follow new rules, and are as strict | |
+
+The nine tests of bug 1225 are [in its entry](bugs/1225-loosened-fault-tests.md).
+
+## Code that was read
+
+Short moves, the bundler, tickets, the witnesses' keepers and the gathering of their logs; and, as each was merged, parking, strain, prepared homes, a wallet's openers and the rule that a dial must have left. That found no fault in the product.
+It missed the faults of strain and parking that others then found (3490 to 3492, 3520 and 3521). It found two tests that new code had broken: a broken build's edit, and the state's random walk, which never set a member's count of a crowd. The walk now has prepared homes and strained portals, and its twin stays equal.
+
+## Rehearsals
+
+These had four cores of a busy machine, and are no verdicts.
+
+| commit | run | result |
+|---|---|---|
+| fee3cec7 | `midwave-council`, as first written: 600 online, 120 relays and leases of 20 s | **Void, and broke P1 80 times and `recovery` twice.** It needed 3.5 cores, and tests ran beside it. The six were then halved, and all but `midwave-nodes` given the shipped leases, so that no renewal hides a lost registration |
+| fee3cec7 | the six, one at a time | Passed. Their terms then gained limits on failed pages and broken downloads |
+| 386cdb4e | ten broken builds, and their controls | All were caught, and all controls passed |
+| 386cdb4e | seven hostile trials, three at a time, beside the gate | Three passed. **`hostile-nodes-02`, `hostile-lifeline` and `two-hostile-members` were void,** and the first and last broke promises of time: P1 5 times, and `recovery` 46 and 69. **`dark-wave` failed,** with a p99 of 12.2 s by any path; its cores were full, and clients took up to 2.8 s to open |
+| 4fdc957d | the six, and `two-hostile-members`, one at a time | Passed |
+| 4fdc957d | `crash` | **Void:** the generator was 2.6 s late while seven members loaded their states. Nobody gave up, and nothing was wrong or lost. Members now run at a lower priority than the generator |
+| 1356f548 | `crash`; `dark-wave` and `hostile-lifeline`, one at a time | Passed |
+| 1356f548 | `-recall`, against members that never say that someone has left | It failed, as it should |
