@@ -59,7 +59,7 @@ type Config struct {
 	DialsByProxy bool
 	// OnlyIPv4, if set, reports whether Dial now cannot reach IPv6. The Client then buys
 	// no relay that needs it. It must not block. Without Dial, the system's routes tell.
-	// With Dial and without this, it buys such a relay only if Dial has connected over IPv6, or after five minutes without another.
+	// With Dial and without this, it buys such a relay only if Dial has connected over IPv6.
 	OnlyIPv4 func() bool
 	// Now, if not nil, replaces the device's clock.
 	Now func() time.Time
