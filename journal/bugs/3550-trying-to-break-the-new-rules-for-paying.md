@@ -16,6 +16,11 @@
 
 **Test.** `TestAPortalsStallIsNotAddedToAPassingFault`, in which 123 of 1,000 paid.
 
+**That was not all.** On real processes 26 people paid before it, and 4 after, in a run that a full machine made void. The three that were read had paid too soon for the new rule. The likely cause, which the simulation then showed, is that no fact tells of a stall from before the portal's run.
+So if the first receipt took over five round trips, the 5 s also begin no sooner than a round trip after it or the run's start. In `TestNorIsAStallFromBeforeThePortalsRun` 20 of 2,000 paid, and now none. Four round trips also caught an ordinary launch, and cost it 0.25 s.
+
+**Cost.** In a small `lost-udp`, where receipts are late by design, the median wait went from 11.7 to 12.0 s, and p99 from 13.1 to 13.8 (one run before, two after).
+
 ## 3550: dials that never leave held someone for ever (fixed)
 
 After a puzzle or a failed move, one more dial must fail. One that is never sent is never overdue, and that held even when doubt was over. It took an earlier failure in the record, such as a young connection's stall, and came with the fix for 2963.
@@ -37,6 +42,34 @@ Once doubt is over, such a dial now gets 5 s to leave. By reading, only an app's
 **The last row is what the rule for a busy portal costs.** A relay's own word of strain moves `carrying` too, so some whose young connection had stalled used to wait. Their path has failed for over 5 s, which is a block, and anyone with an older connection already paid. We kept the rule.
 
 **A forged datagram holds nobody for ever.** It adds 10 s, as designed. In 1,920 worlds everyone left, also with restarts every 25 s. Only a line that both freezes and loses 5% went over the minute: a tenth of people, and 137 s at worst, against 36 s without it. That is now in bug 410's row.
+
+## On real processes
+
+Each run had three or four cores of a busy machine, unless it says otherwise. For the last four rows a scratch patch made Varnia's `degrade` apply only to a client's paths to relays, and cut them at a loss of 0.9 or more.
+
+| run | paid by mistake |
+|---|---|
+| `blips` (800 people), `shaky-lines` (3,000), `lost-udp` (2,400), before the fixes | 0 each, and no violation |
+| `starved-wave` (3,600 people, three portals), before the fixes | 0 of 204 moves, and no sound relay retired. Those cut off waited out the shortage, about 100 s |
+| portals stop for 0.9 s in every 2.1, and the border for 4.8 s in every 16; open ports | 0 old, 0 new |
+| portals stop for 1.9 s and the border then for 4.9 s, four times; 80% behind NAT | 26 before the fixes; 4 (void) and 0 with the first; 0 with both, at four round trips and at five |
+| bug 3084: frozen lines, 90% behind NAT, and answers suddenly 4 s late | **158 old, 0 new.** Only 31% of the crowd had its page through a relay within a minute, against 26%; all had a first byte by some path within 8 s |
+| the same on one core | 7 old (void), 0 new |
+
+## 20,000 worlds
+
+The nine promises that nobody pays or loses a relay each held for seeds 0 to 19,999, with no failure. That includes "a late move is needed, and never lost" and "a long history".
+All but the top fifth of the last ran before the second part of 3551's fix. These worlds have no relay behind NAT, so they never reach it, and that is also why they missed the bug.
+
+## Tests that were checked
+
+The changes since fee3cec7 to `internal/ask/client`'s tests and to the testbed's are as strict or stricter. `wait_test.go` and `world_test.go` only send the new event. No test was loosened.
+
+## Not tried
+
+- A client behind a real `--proxy`, or with a dial that never leaves, on real processes.
+- Answers that lie unread for seconds while controls are prompt, beyond stopping the whole app. To the client that is a slow path (limit 324).
+- A forged datagram on real processes, and the race detector.
 
 ## Bug 2265
 
