@@ -128,6 +128,7 @@ Read these first.
 - [307](307-idle-relays-and-volunteers-caps.md) Idle relays, and volunteers' caps.
 - [308](308-the-ladders-figures.md) The model's results for the ladder.
 - [407](407-the-models-tables-at-d4b81a6.md) The full tables of those results, with targets and bounds.
+- [3460](3460-the-models-tables-at-d5c9b463.md) Those tables again, with phones that rest between spares.
 - [310](310-five-seats.md) Five seats that are never revoked.
 - [1060](1060-a-shift-for-a-part-time-relay.md) A shift for a part-time relay, and the handover when one stops.
 - [1061](1061-a-lane-for-open-ports.md) Scarce open ports have a lane of their own.
