@@ -10,6 +10,7 @@
 | Every bug and limit that a page cites, against the two lists | All are still listed |
 | The README's demo and its `curl` line | A page, 10 s after `go run`, with the libraries compiled |
 | The guide for one server, in a namespace with no way out | Ready in 16 s, with eight TCP ports and one UDP, as it says. A newcomer had a page in 9 s. The log's copy filled at once, and the client went on after a restart |
+| Its backup and restore, with the log's copy on another file system | The directory was deleted and the backup put back. Nothing was lost, and someone who had joined after the backup had a page with no new puzzle |
 
 The systemd unit and a real network mount were not tried. Durations and bounds were only sampled, against the protocol's documents and the shared constants.
 
@@ -20,7 +21,7 @@ The systemd unit and a real network mount were not tried. Durations and bounds w
 - The changelog said both that an updated relay on `tls` keeps its seat, and that it can lose it. It said twice, differently, when a client buys a relay on IPv6. It repeated a line of the release before, and listed fixes to faults that no release had.
 - The README said that two rules stop all default relays. Those behind NAT need a third, against UDP.
 - Bug 2430 said that the independent client sends no claims or parts. It has learnt both.
-- The guide for one server did not name its directory when it is run by hand.
+- The guide for one server did not name its directory when it is run by hand, or say that the server must be running for a restore.
 - Mixed versions ([3402](3402-upgrading-with-people-online.md)) and the price of putting off the plain way ([3371](3371-a-bad-line-is-no-reason-to-drop-tls.md)) had no rows among the known issues. They are bugs 3402 and 3610.
 
 ## Seen once (bug 3611)
