@@ -2,6 +2,7 @@
 
 **Problem.** [2962](2962-all-of-surge.md)'s run was void. Its servers got four of their eight cores, its gateways were full, and a few starved hosts lost their probes and their clocks.
 **Result.** Much of a host's time went on waking its processors. Timers that may be late save a third of the calm, and servers whose peaks differ now share hosts. No rule of the checker changed.
+It was not enough: [the next whole run](3341-the-country-again.md) was void too.
 
 **The questions, each written before its run.** Each ran a fifteenth of `surge-short` on hosts of eight cores, with the product at fee3cec7.
 
@@ -62,6 +63,6 @@ Those are the hosts that had the usual share, and lost a core at most. In the wa
 
 - **The phones' collector.** The table's "garbage" counts allocating and growing stacks too. The collector was [4%](2960-the-whole-country-in-real-time.md), so more memory would buy little.
 - **A portal's fixed cost** is 0.025 cores, not 0.1. Seventy of them cost each member about 0.2 cores.
-- **The warm-up does not show which host will be bad in the wave.** What eleven hosts lost while their nodes started, and what they lost 100 s later, were hardly related. So there are no spares.
+- **We took it that the warm-up does not show which host will be bad.** What eleven hosts lost while their nodes started, and what they lost 100 s later, were hardly related. So there are no spares. **That was wrong:** among 168 hosts, [the worst four did show there](3341-the-country-again.md#what-stands-in-the-way).
 - The third run's moves took 2.2 s, against 0.9. Each member shared its host and disk with fifteen servers, and the phones' hosts were fuller. We did not tell those apart.
 - **Keeping idle processors spinning** might win back what hosts take. These machines are set not to, and it would take the cycles from their neighbours. It was not tried.

@@ -402,6 +402,7 @@ Read these first.
 - [2961](2961-ten-thousand-nodes-on-failing-machines.md) 10,000 nodes on machines that lose power and links.
 - [2962](2962-all-of-surge.md) All of `surge` in real time, after the mends.
 - [3340](3340-a-harness-that-fits.md) Why a server had four of its eight cores, and how the country was packed to fit 2,048.
+- [3341](3341-the-country-again.md) All of `surge` again, which starved members and hosts spoiled; NAT; 600,000; and a clean run on failing machines.
 
 ## How the tests work
 

@@ -1,6 +1,6 @@
 # 3220: Dials that never left
 
-This closes the phones' part of bug 2963: in [the whole country](../2962-all-of-surge.md#the-violations), 281 people on starved hosts paid to leave sound `udp` relays.
+This was meant to close the phones' part of bug 2963, but [a later run](../3341-the-country-again.md#bug-2963-is-not-closed) had 99 more. In [the whole country](../2962-all-of-surge.md#the-violations), 281 people on starved hosts paid to leave sound `udp` relays.
 
 ## Bringing it on
 
