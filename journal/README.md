@@ -375,6 +375,7 @@ Read these first.
 - [2382](2382-what-the-fixes-cost-in-a-wave.md) What the fixes of wrong answers cost in a wave: 6 s at p99.
 - [2750](2750-the-wait-after-the-redesign.md) The wait after the redesign: `wave` and `blind-wave`, in turn with bb53a529.
 - [3180](3180-three-waves-timed-again.md) `wave` and `blind-wave` timed again, and `rough-wave` at full size, where each run broke a promise.
+- [3580](3580-the-final-timing.md) The waits and carriers of revision 4, against bb53a529, with one void run.
 - [2532](2532-a-clients-processor.md) A client's processor time for one move.
 - [2870](2870-a-clients-processor-again.md) A client's processor time again: shared hellos, and why BLS stays as it is.
 - [2871](2871-a-starved-client.md) A starved client never backed off, because Go's timers jump the queue.
