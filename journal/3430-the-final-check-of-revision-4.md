@@ -2,6 +2,38 @@
 
 It was made by a model that wrote none of the shipped code. The verdicts are in the [list of promises](../docs/promise-list.md).
 
+**Result.** At d18abeba thirteen trials and the large wave passed, at their first run, with no violation and none void. The checker caught nine of ten broken builds; **the tenth's flaw did not show** (bug 3431).
+Of the 50 rows, 20 held, 28 are broken by open bugs though their checks passed, and two were not checked.
+This is one run of each, on small networks with processors to spare. It says nothing of the whole country, whose last run was [void and not clean](3341-the-country-again.md).
+
+## The check at d18abeba
+
+It had 12 cores, beside the timed suite on the other 20. The broken builds ran earlier, beside the gate.
+
+| trial | checks | moves | identities asked after the last restart | the wait of those online for a relay: p50; p99 | by any path: p99 |
+|---|---|---|---|---|---|
+| `midwave-council` | 15,854 | 205 | 233 | 7.8; 14.8 s | 2.2 s |
+| `midwave-fronts` | 15,603 | 198 | 255 | 7.4; 10.4 s | 5.3 s |
+| `midwave-portals` | 16,934 | 337 | 276 | 18.7; 25.0 s | **16.3 s** |
+| `midwave-nodes` | 18,201 | 227 | 207 | 7.4; 22.5 s | 2.0 s |
+| `midwave-everyone` | 13,736 | 134 | 160 | 10.9; 22.0 s | 4.6 s |
+| `midwave-restore` | 16,553 | 298 | 226 | 7.5; 31.5 s | 2.3 s |
+
+Everyone connected, and nobody paid by mistake. Downloads broke only where portals restarted: 33 and 39. A fault of one portal in three costs most: it doubles the usual wait, and some have no path for over 8 s.
+
+- **`crash`.** All 45,000 were served, the last after 15.5 s, and none of 699,774 answers was wrong. The generator was at most 0.04 s late. After one more restart, all seven members knew all 21,508 moves. 7,380 would have had to look their relay up, which this does not time.
+- **`hostile`.** All seven passed, with 89,287 checks.
+- **The gate** passed, with 4,626 tests. **The timed suite** passed all that it runs every time, and three jobs of its rotation. Three of its tests showed their open bugs.
+
+**Not run at this commit:** the other trials, any random schedule, nearly all of the audit's schedules, and twelve broken builds. No trial here has relays behind NAT, a CDN or a loss of unsynced writes, and the six have lines that lose nothing.
+Prepared homes and strained portals are not forced in the six. Other runs at this commit are in [3341](3341-the-country-again.md) and [3580](3580-the-final-timing.md), where one `wave` of three was void on a stalled host, and broke `recovery`.
+
+### A flaw that did not show
+
+`broken-expired-lease` failed: the checker found P2 unbroken. It was right. Read without the checker, the record has no expired registration among those returned, and the closest had 0.31 s left.
+The build takes out three checks of a lease, but the client has a fourth, `Result.Lapsed`. The same build had been caught in a rehearsal. With that check taken out too, it was caught in three runs of three.
+That edit belongs in `expired-lease.toml`, which is built into a program, and the code was frozen by then. It is bug 3431.
+
 ## The problem
 
 The last check ([1961](1961-the-final-check.md)) ran at several commits on a full machine, and its list had 250 rows, most of them "not checked". Few trials put a fault into the second in which people move, and none then restarted the council to see whether it had kept their moves.
@@ -24,7 +56,7 @@ So after a crash of all members, a mover is told a home but no registration. A r
 | `wave` as it was | 2,661, of whom 2,659 had been told their home | 1,935 | never |
 | counting those who would look up as served | 0 | 4,460 | 16.4 s |
 
-Each is one run on four busy cores, and void, since the generator was 0.55 and 0.53 s late. The trial `midwave-council` has the real lookups.
+Each is one run on four busy cores, and void, since the generator was 0.55 and 0.53 s late. The trial `midwave-council` has the real lookups, and `crash` has since been valid.
 
 Nobody is served for about 10 s. Two are the fault, and five are the wait for a witness that is down: `wave` lists one gateway that never answers.
 The first guess, that busy cores were the cause, was wrong. Portals could send their registrations again to a council that has restarted, but that is a burst at its worst moment, to save one lookup.
@@ -61,5 +93,5 @@ These had four cores of a busy machine, and are no verdicts.
 | 386cdb4e | seven hostile trials, three at a time, beside the gate | Three passed. **`hostile-nodes-02`, `hostile-lifeline` and `two-hostile-members` were void,** and the first and last broke promises of time: P1 5 times, and `recovery` 46 and 69. **`dark-wave` failed,** with a p99 of 12.2 s by any path; its cores were full, and clients took up to 2.8 s to open |
 | 4fdc957d | the six, and `two-hostile-members`, one at a time | Passed |
 | 4fdc957d | `crash` | **Void:** the generator was 2.6 s late while seven members loaded their states. Nobody gave up, and nothing was wrong or lost. Members now run at a lower priority than the generator |
-| 1356f548 | `crash`; `dark-wave` and `hostile-lifeline`, one at a time | Passed |
+| 1356f548 | `crash`; `dark-wave`, `hostile-lifeline` and `hostile-nodes-02`, one at a time | Passed |
 | 1356f548 | `-recall`, against members that never say that someone has left | It failed, as it should |
