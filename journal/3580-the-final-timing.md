@@ -2,7 +2,7 @@
 
 **Question.** What does revision 4 give on real processes, and has anything slowed? No change was measured by itself.
 
-**Answer.** `wave` is much quicker than at bb53a529, and just misses its targets. The carriers are as fast as they were. Four results are bad:
+**Answer.** `wave` is much quicker than at bb53a529, and just misses its targets. `flash-crowd` is a second quicker at p99. The carriers are as fast as they were. Four results are bad:
 
 - **One run of `wave` collapsed on a busy host,** was void, and violated `recovery` 18 times. It was not run again.
 - **One run of `rough-wave` violated `recovery` once.**
@@ -28,6 +28,25 @@ Everyone connected. Both commits made the same number of moves in each pair, and
 In the void run 1% of asks began 1.1 s late or more. Its host is the likely cause, as in [1130](1130-the-bound-on-slack.md), but the history was not kept. bb53a529 met no such host here.
 
 In the valid runs those whose relay died had a portal's fact at 1.6 to 1.7 s, and a relay at 8.0 to 8.1. That wait for a successor is what stands between 8.3 s and the target.
+
+## `flash-crowd`, in turn
+
+This copy keeps the population, the five events and both crowds' rates, but lasts 70 s. It is shorter than that of [967](967-a-waiting-clients-work.md#flash-crowd-on-a-machine-of-its-own), so more of its people are stranded, and it would miss trouble that builds up over minutes.
+
+    sed -e 's/"13m"/"70s"/; s/^at = "55s"/at = "10s"/; s/^at = "60s"/at = "15s"/; s/33_333/2_500/; s/"10m"/"45s"/' \
+        -e 's/"4m"/"25s"/; s/"690s"/"60s"/; s/20_000/3_000/; s/^lasts = "60s"/lasts = "9s"/' scenarios/flash-crowd.toml > short.toml
+    bin/varnia run short.toml --warmup 40s --hopscotch "$PWD/bin/hopscotchd" --out out
+
+All six runs were valid and clean, and everyone connected. In one pair the censor knew one relay more, of 1,600.
+
+| seed | commit | first crowd | p99 by any path | stranded | second crowd | relays known | servers' s an ask | held up, s |
+|---|---|---|---|---|---|---|---|---|
+| 35831 | bb53a529 | 1.60; 7.97 | 4.18 | 52.4% | 0.58; 7.32 | 14.31% | 0.219 | 6 |
+| | d18abeba | 1.47; 7.01 | 1.98 | 51.9% | 0.55; 6.16 | 14.31% | 0.151 | 2 |
+| 35832 | bb53a529 | 1.41; 7.97 | 4.17 | 47.9% | 0.58; 7.29 | 14.00% | 0.215 | 17 |
+| | d18abeba | 1.28; 7.00 | 1.99 | 47.6% | 0.55; 6.20 | **14.06%** | 0.154 | 15 |
+| 35833 | bb53a529 | 1.61; 8.08 | 4.20 | 52.2% | 0.58; 7.31 | 14.62% | 0.213 | 3 |
+| | d18abeba | 1.48; 7.03 | 2.00 | 51.9% | 0.55; 6.25 | 14.62% | 0.157 | 49 |
 
 ## `blind-wave`, at 1356f548
 
@@ -78,7 +97,7 @@ bb53a529 and 295e9dc5 ran three times each, with six benchmarks at once, each on
 
 ## Not measured
 
-- **433cfe5 gives no figure for `flash-crowd`.** Its run went to the end, and then its own Varnia refused the record: "the run's roster is malformed".
+- **433cfe5 gives no figure for `flash-crowd`.** Its one run, of a copy that lasted 80 s, went to the end, and then its own Varnia refused the record: "the run's roster is malformed".
 - Requests to gateways, and `wave` with the lifeline blocked.
 
 ## Figures that left the manual
