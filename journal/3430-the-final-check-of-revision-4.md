@@ -32,7 +32,7 @@ Prepared homes and strained portals are not forced in the six. Other runs at thi
 
 `broken-expired-lease` failed: the checker found P2 unbroken. It was right. Read without the checker, the record has no expired registration among those returned, and the closest had 0.31 s left.
 The build takes out three checks of a lease, but the client has a fourth, `Result.Lapsed`. The same build had been caught in a rehearsal. With that check taken out too, it was caught in three runs of three.
-That edit belongs in `expired-lease.toml`, which is built into a program, and the code was frozen by then. It is bug 3431.
+That edit belongs in `expired-lease.toml`, which is built into a program, and the code was frozen by then. It was bug 3431, and was made afterwards, once another model had read it. No shipped program contains that file.
 
 ## The problem
 
