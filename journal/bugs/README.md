@@ -694,5 +694,6 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3084](3084-late-answers-behind-nat.md) Answers from behind NAT that are 4 s late cost a voucher. The relay's own datagram now measures the delay.
 - [3083](3083-a-relay-on-a-full-line.md) A relay on a line of 6 KB/s was now and then replaced: its portal's own handshakes filled the line.
 - [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.
+- [3461](3461-starved-phones-drain-late.md) Starved phones miss their trial's time for a relay (open).
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
 - [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
