@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/testbed/programs"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -105,5 +106,5 @@ func asRoot(env, args []string) []string {
 	if os.Geteuid() == 0 {
 		return args
 	}
-	return slices.Concat([]string{"sudo", "--preserve-env=CI,SKIPPED", "env", "PATH=" + os.Getenv("PATH")}, env, args)
+	return slices.Concat([]string{"sudo", "--preserve-env=CI,SKIPPED," + metrics.CrashOnPanic, "env", "PATH=" + os.Getenv("PATH")}, env, args)
 }

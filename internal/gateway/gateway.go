@@ -122,7 +122,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer tasks.Wait()
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
-	g.parking = parking.New(running, g.encode, cfg.Metrics.Counter("gateway_parked_total", "Waiting requests that were answered early, to free one of the front's connections.").Inc)
+	panics := cfg.Metrics.Panics("gateway", cfg.Log)
+	g.parking = parking.New(running, g.encode, cfg.Metrics.Counter("gateway_parked_total", "Waiting requests that were answered early, to free one of the front's connections.").Inc, panics)
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })
@@ -140,7 +141,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { store.Follow(running, cfg.Network, cfg.Host.Dial) })
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
 	return frontdoor.Serve(running, ln, store.AtDoor(frontdoor.Config{
-		Role: "gateway", Seed: cfg.Seed, Plain: cfg.Plain, Host: cfg.Host, Metrics: cfg.Metrics,
+		Role: "gateway", Seed: cfg.Seed, Plain: cfg.Plain, Host: cfg.Host, Metrics: cfg.Metrics, Panics: panics,
 		Parse: g.parse, OnShed: g.noteShed, OnJunk: g.junk.Inc, OnQuery: wayCounter(cfg, reserve),
 		Fronts: func() []record.Gateway { return clientsFronts(cfg.Network, cfg.Seed.Signer().Key()) },
 	}))

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/limit/holds"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
@@ -33,6 +34,7 @@ type Lot struct {
 	ctx    context.Context
 	encode func(message.Reply) []byte
 	onPark func()
+	panics *metrics.Panics
 	holds  *holds.Table
 	places *quota.Pool // never grown under the lock, which its evictions take
 
@@ -53,8 +55,8 @@ type work struct {
 }
 
 // New returns an empty Lot, whose work ends with ctx. It has its own replies encoded, and calls onPark for each request that it parks.
-func New(ctx context.Context, encode func(message.Reply) []byte, onPark func()) *Lot {
-	return &Lot{ctx: ctx, encode: encode, onPark: onPark, holds: holds.New(), places: quota.NewPool(maxParked), parked: map[message.Claim]*work{}}
+func New(ctx context.Context, encode func(message.Reply) []byte, onPark func(), panics *metrics.Panics) *Lot {
+	return &Lot{ctx: ctx, encode: encode, onPark: onPark, panics: panics, holds: holds.New(), places: quota.NewPool(maxParked), parked: map[message.Claim]*work{}}
 }
 
 // Serve answers owner's request, which has come through one of a front's nodes. The job of one that may be parked gets none of ctx's values, and a claim's is not run.
@@ -96,7 +98,7 @@ func (l *Lot) start(node netip.Addr, owner quota.Owner, job Job) *work {
 	}}
 	go func() {
 		defer close(w.done)
-		defer func() { recover() }() // As at the front door, a panic costs one request.
+		defer l.panics.Contain() // As at the front door, a panic costs one request.
 		l.finish(w, job(ctx))
 	}()
 	return w

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/wire"
@@ -38,7 +40,7 @@ func encode(r message.Reply) []byte { return wire.Marshal(&r) }
 func withCDN(t *testing.T, conns int, queues bool, test func(*cdn)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cdn{T: t, conns: make(chan struct{}, conns), queues: queues}
-		c.lot = New(t.Context(), encode, func() { c.parked.Add(1) })
+		c.lot = New(t.Context(), encode, func() { c.parked.Add(1) }, metrics.New().ExpectedPanics("gateway", slog.New(slog.DiscardHandler)))
 		t.Cleanup(c.tasks.Wait)
 		test(c)
 	})

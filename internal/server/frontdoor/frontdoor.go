@@ -42,6 +42,7 @@ type Config struct {
 	Plain   bool        // serve HTTP without TLS
 	Host    *host.Host
 	Metrics *metrics.Registry
+	Panics  *metrics.Panics
 	// Fronts, if not nil, returns those by which clients are told to come. The server is unhealthy while none passes its requests on.
 	Fronts func() []record.Gateway
 
@@ -49,7 +50,7 @@ type Config struct {
 	Parse func(body []byte) (Job, error)
 	// Opens, if not nil, reports whether a request begins a series. The rest of a series goes before it: see [admission.Priority].
 	Opens func(body []byte) bool
-	// OnShed is called for each connection or request that is turned away, and OnJunk for each that is malformed.
+	// OnShed is called for each connection or request that the gate turns away, and OnJunk for each that is malformed.
 	OnShed, OnJunk func()
 	// OnQuery, if not nil, is called for each admitted request whose URL has a query.
 	OnQuery func(url.Values)
@@ -84,21 +85,29 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		cfg.Metrics.Check("front", d.checkFronts)
 		tasks.Go(func() { d.watchFronts(running) })
 	}
-	server := d.http1Server(running)
-	tasks.Go(func() {
-		<-running.Done()
-		server.Close()
-	})
+	serve := func(ln net.Listener, http2 bool) error {
+		server := d.httpServer(running, http2)
+		tasks.Go(func() {
+			<-running.Done()
+			server.Close()
+		})
+		return server.Serve(ln)
+	}
 	if cfg.Plain {
-		err = server.Serve(entrance)
+		err = serve(entrance, false)
 	} else {
 		secure.GetConfigForClient, secure.NextProtos = d.admitHello, []string{"h2", "http/1.1"}
 		http1 := handedListener{entrance, make(chan net.Conn), running.Done()}
+		http2 := handedListener{entrance, make(chan net.Conn), running.Done()}
 		tasks.Go(func() {
 			defer cancel()
-			d.admitConnections(running, entrance, secure, http1.conns)
+			d.admitConnections(running, entrance, secure, http1, http2)
 		})
-		err = server.Serve(http1)
+		http2Ended := make(chan error, 1)
+		go func() { http2Ended <- serve(http2, true) }()
+		err = serve(http1, false)
+		cancel()
+		<-http2Ended
 	}
 	if ctx.Err() != nil {
 		return nil

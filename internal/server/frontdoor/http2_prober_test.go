@@ -72,14 +72,19 @@ func TestAScanSeesWhatItWouldOfAnyGoServer(t *testing.T) {
 		}
 	}
 	probes := map[string]func(*http2.Framer){
-		"settings alone":      then(func(*http2.Framer) {}),
-		"no settings":         func(*http2.Framer) {},
-		"a ping first":        func(w *http2.Framer) { time.Sleep(time.Second); w.WritePing(false, [8]byte{}) },
-		"GET":                 then(func(w *http2.Framer) { head(w, 1, true, get...) }),
-		"HEAD":                then(func(w *http2.Framer) { head(w, 1, true, append([]string{":method", "HEAD"}, get[2:]...)...) }),
-		"a ping":              then(func(w *http2.Framer) { w.WritePing(false, [8]byte{1}) }),
-		"an even stream":      then(func(w *http2.Framer) { head(w, 2, true, get...) }),
-		"no method":           then(func(w *http2.Framer) { head(w, 1, true, get[2:]...) }),
+		"settings alone": then(func(*http2.Framer) {}),
+		"no settings":    func(*http2.Framer) {},
+		"a ping first":   func(w *http2.Framer) { time.Sleep(time.Second); w.WritePing(false, [8]byte{}) },
+		"GET":            then(func(w *http2.Framer) { head(w, 1, true, get...) }),
+		"HEAD":           then(func(w *http2.Framer) { head(w, 1, true, append([]string{":method", "HEAD"}, get[2:]...)...) }),
+		"a ping":         then(func(w *http2.Framer) { w.WritePing(false, [8]byte{1}) }),
+		"an even stream": then(func(w *http2.Framer) { head(w, 2, true, get...) }),
+		"no method":      then(func(w *http2.Framer) { head(w, 1, true, get[2:]...) }),
+		"no scheme":      then(func(w *http2.Framer) { head(w, 1, true, append(get[:2:2], get[4:]...)...) }),
+		"two table sizes": then(func(w *http2.Framer) {
+			w.WriteSettings(http2.Setting{ID: http2.SettingHeaderTableSize}, http2.Setting{ID: http2.SettingHeaderTableSize, Val: tableSize})
+			head(w, 1, true, get...)
+		}),
 		"no path":             then(func(w *http2.Framer) { head(w, 1, true, get[:6]...) }),
 		"a capital":           then(func(w *http2.Framer) { head(w, 1, true, append(get[:8:8], "A", "b")...) }),
 		"idle data":           then(func(w *http2.Framer) { w.WriteData(1, true, []byte{1}) }),
@@ -99,7 +104,7 @@ func TestAScanSeesWhatItWouldOfAnyGoServer(t *testing.T) {
 	}
 	withOrigin(t, func(o *origin) {
 		usual := &http.Server{
-			MaxHeaderBytes: maxHead, ErrorLog: log.New(io.Discard, "", 0),
+			MaxHeaderBytes: maxFrontsHead, ErrorLog: log.New(io.Discard, "", 0),
 			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: frameSize, MaxReceiveBufferPerConnection: connWindow, MaxReceiveBufferPerStream: streamWindow},
 			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				w.Header().Set("Cache-Control", "no-store")
@@ -119,38 +124,4 @@ func TestAScanSeesWhatItWouldOfAnyGoServer(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAFloodOfFramesEndsItsConnection(t *testing.T) {
-	for name, send := range map[string]func(w *http2.Framer, i uint32){
-		"pings":    func(w *http2.Framer, _ uint32) { w.WritePing(false, [8]byte{}) },
-		"settings": func(w *http2.Framer, _ uint32) { w.WriteSettings() },
-		"windows":  func(w *http2.Framer, _ uint32) { w.WriteWindowUpdate(0, 1) },
-		"resets":   func(w *http2.Framer, i uint32) { begin(w, 2*i+1); w.WriteRSTStream(2*i+1, 0) },
-		"empty data": func(w *http2.Framer, i uint32) {
-			if i == 0 {
-				begin(w, 1)
-			}
-			w.WriteData(1, false, nil)
-		},
-		"continuations": func(w *http2.Framer, i uint32) {
-			if i == 0 {
-				w.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
-			}
-			w.WriteContinuation(1, false, []byte{0, 1, 'a', 1, 'b'})
-		},
-	} {
-		withOrigin(t, func(o *origin) {
-			p := o.player()
-			for i := range uint32(2 * maxIdleFrames) {
-				send(p.Framer, i)
-			}
-			if _, _, closed := p.after(5*time.Second, 0); !closed {
-				o.t.Errorf("a flood of %s is borne", name)
-			}
-			if status, _ := o.client("h2")("POST", []byte("next")); status != http.StatusOK {
-				o.t.Errorf("after a flood of %s, the next gets %d", name, status)
-			}
-		})
-	}
 }

@@ -2,25 +2,25 @@ package frontdoor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/limit/quota"
-	"example.com/hopscotch/internal/server/listener"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
@@ -31,12 +31,20 @@ type origin struct {
 	t       *testing.T
 	peer    *host.Host
 	running atomic.Int32
+	shed    atomic.Int32
+	metrics *metrics.Registry
+	log     bytes.Buffer
 }
+
+// These are the protocol's defaults.
+const firstWindow, tableSize = 1<<16 - 1, 4 << 10
 
 var largeReply = bytes.Repeat([]byte("0123456789"), 500_000)
 
 func (o *origin) config() Config {
-	return Config{OnShed: func() {}, OnJunk: func() {}, Parse: func(body []byte) (Job, error) {
+	o.metrics = metrics.New()
+	panics := o.metrics.ExpectedPanics("door", slog.New(slog.NewTextHandler(&o.log, nil)))
+	return Config{Panics: panics, OnShed: func() { o.shed.Add(1) }, OnJunk: func() {}, Parse: func(body []byte) (Job, error) {
 		return func(ctx context.Context) []byte {
 			o.running.Add(1)
 			defer o.running.Add(-1)
@@ -112,16 +120,18 @@ type player struct {
 	*http2.Framer
 	conn net.Conn
 
-	mu     sync.Mutex
-	ends   map[uint32]string
-	data   map[uint32]int
-	closed bool
+	mu      sync.Mutex
+	ends    map[uint32]string
+	data    map[uint32]int
+	refused map[uint32]string // the status, which outranks how it ended
+	closed  bool
 }
 
 func (o *origin) player(settings ...http2.Setting) *player {
-	p := &player{conn: o.dial("h2"), ends: map[uint32]string{}, data: map[uint32]int{}}
+	p := &player{conn: o.dial("h2"), ends: map[uint32]string{}, data: map[uint32]int{}, refused: map[uint32]string{}}
 	io.WriteString(p.conn, http2.ClientPreface)
 	p.Framer = http2.NewFramer(p.conn, p.conn)
+	p.ReadMetaHeaders = hpack.NewDecoder(tableSize, nil)
 	p.WriteSettings(settings...)
 	go func() {
 		for {
@@ -133,8 +143,12 @@ func (o *origin) player(settings ...http2.Setting) *player {
 				if f.StreamEnded() {
 					p.ends[f.StreamID] = "whole"
 				}
+			case *http2.MetaHeadersFrame:
+				if status := f.PseudoValue("status"); status != "200" {
+					p.refused[f.StreamID] = status
+				}
 			case *http2.RSTStreamFrame:
-				p.ends[f.StreamID] = f.ErrCode.String()
+				p.ends[f.StreamID] = cmp.Or(p.ends[f.StreamID], f.ErrCode.String())
 			case *http2.GoAwayFrame:
 				p.ends[0] = f.ErrCode.String()
 			}
@@ -154,7 +168,11 @@ func begin(w *http2.Framer, id uint32, more ...hpack.HeaderField) {
 		f.Sensitive = true
 		hpack.NewEncoder(&block).WriteField(f)
 	}
-	w.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+	w.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Next(frameSize), EndHeaders: block.Len() == 0})
+	for block.Len() > 0 {
+		fragment := block.Next(frameSize)
+		w.WriteContinuation(id, block.Len() == 0, fragment)
+	}
 }
 
 func (p *player) post(id uint32, body string) {
@@ -167,7 +185,7 @@ func (p *player) after(wait time.Duration, id uint32) (string, int, bool) {
 	time.Sleep(wait)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.ends[id], p.data[id], p.closed
+	return cmp.Or(p.refused[id], p.ends[id]), p.data[id], p.closed
 }
 
 func TestBothVersionsOfHTTPAnswerAlike(t *testing.T) {
@@ -262,12 +280,12 @@ func TestStreamsAreBoundedEvenIfTheyAreReset(t *testing.T) {
 		}
 		p.conn.Close()
 		p = o.player()
-		for id := uint32(1); id < 4*maxUnfinished; id += 2 {
+		for id := uint32(1); id < 16*maxStreams; id += 2 {
 			p.post(id, "stuck")
 			time.Sleep(time.Millisecond)
 			p.WriteRSTStream(id, http2.ErrCodeCancel)
 		}
-		if _, _, closed := p.after(2*time.Second, 0); !closed || o.running.Load() != maxUnfinished {
+		if _, _, closed := p.after(2*time.Second, 0); !closed || o.running.Load() != maxStreams {
 			o.t.Errorf("a flood of resets has %d running", o.running.Load())
 		}
 	})
@@ -277,7 +295,7 @@ func TestABadOrSlowRequestCostsOnlyItsOwnStream(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		p := o.player()
 		begin(p.Framer, 1)
-		begin(p.Framer, 3, hpack.HeaderField{Name: "a", Value: strings.Repeat("X", maxHeadList/2)}, hpack.HeaderField{Name: "b", Value: strings.Repeat("X", maxHeadList/2)})
+		begin(p.Framer, 3, hpack.HeaderField{Name: "a", Value: strings.Repeat("X", maxHead/2)}, hpack.HeaderField{Name: "b", Value: strings.Repeat("X", maxHead/2)})
 		p.post(5, "hold")
 		p.WriteData(5, true, []byte("more"))
 		time.Sleep(time.Second)
@@ -289,7 +307,7 @@ func TestABadOrSlowRequestCostsOnlyItsOwnStream(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		p.post(7, "next")
-		for id, want := range map[uint32]string{1: "INTERNAL_ERROR", 3: "PROTOCOL_ERROR", 5: "STREAM_CLOSED", 7: "whole"} {
+		for id, want := range map[uint32]string{1: "400", 3: "431", 5: "STREAM_CLOSED", 7: "whole"} {
 			if end, _, closed := p.after(time.Second, id); end != want || closed {
 				o.t.Errorf("stream %d has ended with %q, and not %q", id, end, want)
 			}
@@ -299,57 +317,17 @@ func TestABadOrSlowRequestCostsOnlyItsOwnStream(t *testing.T) {
 
 func TestASilentPeerIsHungUpOn(t *testing.T) {
 	withOrigin(t, func(o *origin) {
-		for limit, send := range map[time.Duration]func(*player){keepIdle: func(p *player) { p.post(1, "hello") }, slowestClient: func(p *player) { begin(p.Framer, 1) }} {
-			p := o.player()
-			send(p)
-			_, _, early := p.after(limit-time.Second, 0)
-			if end, _, closed := p.after(3*time.Second, 0); early || !closed || end != "NO_ERROR" {
-				o.t.Errorf("at %v: closed early %v, in time %v, with %q", limit, early, closed, end)
-			}
+		p := o.player()
+		p.post(1, "hello")
+		_, _, early := p.after(keepIdle-time.Second, 0)
+		if end, _, closed := p.after(3*time.Second, 0); early || !closed || end != "NO_ERROR" {
+			o.t.Errorf("closed early %v, in time %v, with %q", early, closed, end)
 		}
-	})
-}
-
-// A pipeListener accepts one connection.
-type pipeListener struct {
-	net.Listener
-	conn net.Conn
-}
-
-func (l pipeListener) Accept() (net.Conn, error) { return l.conn, nil }
-
-// Whatever a peer sends, its connection leaves nothing behind.
-func FuzzHTTP2(f *testing.F) {
-	var seed bytes.Buffer
-	w := http2.NewFramer(&seed, nil)
-	w.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3}, http2.Setting{ID: http2.SettingHeaderTableSize, Val: 50})
-	for id, body := range []string{"hello", "hold", "large", ""} {
-		begin(w, uint32(2*id+1), hpack.HeaderField{Name: "x-forwarded-for", Value: "192.0.2.9"})
-		w.WriteDataPadded(uint32(2*id+1), body != "", []byte(body), []byte{0})
-	}
-	w.WriteWindowUpdate(1, 9)
-	w.WritePing(false, [8]byte{})
-	w.WriteRSTStream(3, 0)
-	f.Add(seed.Bytes())
-	f.Fuzz(func(t *testing.T, frames []byte) {
-		synctest.Test(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			d := &door{Config: (&origin{t: t}).config(), transfers: quota.NewPool(8), probe: newProbe()}
-			conn, _ := listener.New(intakeListener{pipeListener{conn: far}, quota.NewPool(maxIntake)}, 1).Accept()
-			go io.Copy(io.Discard, near)
-			go func() {
-				near.Write(append([]byte(http2.ClientPreface), frames...))
-				time.Sleep(time.Second)
-				near.Close()
-			}()
-			c := newH2Conn(t.Context(), d, conn, newCaller(conn.(*listener.Conn)))
-			c.serve()
-			time.Sleep(2 * time.Hour)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			if d.transfers.Held() != 0 || len(c.streams) != 0 || c.arriving != 0 || c.unfinished != 0 {
-				t.Errorf("%d places, %d streams, %d arriving and %d unfinished are left", d.transfers.Held(), len(c.streams), c.arriving, c.unfinished)
-			}
-		})
+		p = o.player()
+		begin(p.Framer, 1)
+		soon, _, _ := p.after(slowestClient-time.Second, 1)
+		if end, _, _ := p.after(2*time.Second, 1); soon != "" || end != "400" {
+			o.t.Errorf("a request that never comes whole has ended with %q, and then with %q", soon, end)
+		}
 	})
 }

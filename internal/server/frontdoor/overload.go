@@ -47,6 +47,8 @@ type caller struct {
 	peer     netip.AddrPort
 	owner    quota.Owner
 	refusals atomic.Int32
+	open     atomic.Int32 // requests
+	replying atomic.Bool  // a reply has been left to package http since the connection was last idle
 }
 
 func newCaller(conn *listener.Conn) *caller {
@@ -54,21 +56,23 @@ func newCaller(conn *listener.Conn) *caller {
 	return &caller{conn: conn, peer: peer, owner: sender{peer: peer}.owner()}
 }
 
-// uncork follows a reply, which ends the small writes of a new connection.
-func (c *caller) uncork() { line.Uncork(c.conn.Conn.(*intakeConn).Conn) }
-
-// turnAway answers a request with a retry hint, and does not block. A server that serves plain HTTP never
+// turnAway notes that the gate has refused a request. A server that serves plain HTTP never
 // hangs up, since its connections are its front's, and the front should limit the rate.
-func (d *door) turnAway(r *request) {
+func (d *door) turnAway(w http.ResponseWriter, c *caller) {
 	d.OnShed()
-	busy := newResponse(http.StatusServiceUnavailable)
-	busy.last = !d.Plain && r.caller.refusals.Add(1) >= maxRefusals
-	busy.header.Set("Retry-After", strconv.Itoa(int(d.gate.Hint(true).Round(time.Second).Seconds())))
-	time.AfterFunc(time.Until(r.refuseAt), func() { r.reply(busy) })
+	if !d.Plain && c.refusals.Add(1) >= maxRefusals {
+		w.Header().Set("Connection", "close")
+	}
 }
 
-// admitConnections shakes hands with those that pass the gate, until ln is closed. It sends those that speak HTTP/1 to http1.
-func (d *door) admitConnections(ctx context.Context, ln net.Listener, secure *tls.Config, http1 chan<- net.Conn) {
+// askAgain gives a retry hint, and returns the status that goes with it.
+func (d *door) askAgain(w http.ResponseWriter) (status int) {
+	w.Header().Set("Retry-After", strconv.Itoa(int(d.gate.Hint(true).Round(time.Second).Seconds())))
+	return http.StatusServiceUnavailable
+}
+
+// admitConnections shakes hands with those that pass the gate, until ln is closed. It hands each to the listener for its version of HTTP.
+func (d *door) admitConnections(ctx context.Context, ln net.Listener, secure *tls.Config, http1, http2 handedListener) {
 	var rest atomic.Int64 // that refusals have earned, as a time.Duration
 	cores := time.Duration(runtime.GOMAXPROCS(0))
 	for {
@@ -80,7 +84,7 @@ func (d *door) admitConnections(ctx context.Context, ln net.Listener, secure *tl
 			return
 		}
 		c := newCaller(conn.(*listener.Conn))
-		d.gate.Submit(admission.Priority{Owner: c.owner}, func() { d.shakeHands(ctx, c, secure, http1) }, func() {
+		d.gate.Submit(admission.Priority{Owner: c.owner}, func() { d.shakeHands(ctx, c, secure, http1, http2) }, func() {
 			d.OnShed()
 			began := time.Now()
 			refuseConnection(conn)
@@ -89,7 +93,7 @@ func (d *door) admitConnections(ctx context.Context, ln net.Listener, secure *tl
 	}
 }
 
-func (d *door) shakeHands(ctx context.Context, c *caller, secure *tls.Config, http1 chan<- net.Conn) {
+func (d *door) shakeHands(ctx context.Context, c *caller, secure *tls.Config, http1, http2 handedListener) {
 	c.conn.SetDeadline(time.Now().Add(slowestClient)) // until the protocol sets its own
 	conn := line.TLSServer(c.conn, secure)
 	err := conn.HandshakeContext(ctx)
@@ -103,13 +107,9 @@ func (d *door) shakeHands(ctx context.Context, c *caller, secure *tls.Config, ht
 	case err != nil:
 		c.conn.Close()
 	case conn.ConnectionState().NegotiatedProtocol == "h2":
-		go newH2Conn(ctx, d, conn, c).serve() // A new goroutine does not have the deep stack that the handshake has grown.
+		http2.hand(secureConn{watchHeads(conn, d.transfers), c})
 	default:
-		select {
-		case http1 <- secureConn{conn, c}:
-		case <-ctx.Done():
-			c.conn.Close()
-		}
+		http1.hand(secureConn{conn, c})
 	}
 }
 

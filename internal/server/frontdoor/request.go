@@ -2,99 +2,124 @@ package frontdoor
 
 import (
 	"context"
+	"io"
 	"net/http"
-	"net/url"
-	"strings"
+	"strconv"
 	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/admission"
 )
 
 const (
-	maxHead = 8 << 10
 	// maxRequest bounds a client's request. A home request sent to the largest council takes half of it.
 	maxRequest = 64 << 10
 	// maxBody bounds any request. A deposit or an offer has a roster, whose portals alone may take maxRequest.
 	maxBody = maxRequest + 32<<10
+	// resetWait is how long a reply that is evicted has to reset its stream. Then its peer is not reading at all.
+	resetWait = time.Second
 )
 
-// A request has been read whole, by either version of HTTP.
-type request struct {
-	ctx            context.Context
-	caller         *caller
-	method, target string
-	forwardedFor   []string
-	body           []byte
-	refuseAt       time.Time      // and no sooner
-	reply          func(response) // must be called once, and may block
+// ServeHTTP takes a request at any path.
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c := r.Context().Value(callerKey{}).(*caller)
+	c.open.Add(1)
+	defer c.open.Add(-1)
+	w.Header().Set("Cache-Control", "no-store")
+	status, body := http.StatusServiceUnavailable, []byte(nil)
+	func() {
+		defer d.Panics.Contain() // Anyone can reach every gateway at once, so a panic costs one request.
+		status, body = d.answer(w, r, c)
+	}()
+	d.send(w, r, c, status, body)
 }
 
-type response struct {
-	status int
-	header http.Header
-	body   []byte
-	last   bool // the connection is to be closed
-}
-
-func newResponse(status int) response {
-	return response{status: status, header: http.Header{"Cache-Control": {"no-store"}}}
-}
-
-func (r response) with(contentType string, body []byte) response {
-	r.header["Content-Type"], r.body = []string{contentType}, body
-	return r
-}
-
-// handle takes a request at any path. It does not block.
-func (d *door) handle(r *request) {
-	sent := r.body
-	r.body = nil // The reply may wait long, and only that is counted.
-	if r.method != http.MethodPost {
-		page := newResponse(http.StatusNotFound).with("text/plain; charset=utf-8", []byte("404 page not found\n"))
-		page.header.Set("X-Content-Type-Options", "nosniff")
-		go r.reply(page)
-		return
+func (d *door) answer(w http.ResponseWriter, r *http.Request, c *caller) (status int, body []byte) {
+	switch {
+	case headSize(r) > maxHead:
+		d.OnJunk()
+		clear(r.Header) // The reply may wait long, and only that is counted.
+		return http.StatusRequestHeaderFieldsTooLarge, nil
+	case r.Method != http.MethodPost:
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		return http.StatusNotFound, []byte("404 page not found\n")
 	}
-	body, padding := gatewayhttp.Unpad(sent)
-	serve, err := d.parse(body)
-	if err == errPartsLost {
-		d.turnAway(r)
-		return
+	serve, padding, err := d.receive(w, r)
+	if err == errPartsLost { // Anyone can cause that, so it is no sign of overload.
+		return d.askAgain(w), nil
 	} else if err != nil {
 		d.OnJunk()
-		go r.reply(newResponse(http.StatusBadRequest))
-		return
+		return http.StatusBadRequest, nil
 	}
-	c := r.caller
 	c.conn.Conn.(*intakeConn).settle()
 	from, owner := sender{peer: c.peer}, c.owner
-	if len(r.forwardedFor) > 0 {
-		from = senderOf(c.peer, r.forwardedFor, d.Plain)
+	if forwardedFor := r.Header.Values("X-Forwarded-For"); len(forwardedFor) > 0 {
+		from = senderOf(c.peer, forwardedFor, d.Plain)
 		owner = from.owner()
 	}
-	d.gate.Submit(admission.Priority{Known: true, Opening: d.Opens != nil && d.Opens(body), Owner: owner}, func() {
-		reply := newResponse(http.StatusServiceUnavailable)
-		defer func() { r.reply(reply) }()
-		defer contain()
-		if r.ctx.Err() == nil {
-			d.admitted(r)
-			answer := serve(context.WithValue(r.ctx, senderKey{}, from))
-			reply = reply.with("application/octet-stream", padding.PadReply(reply.header, answer))
-			reply.status = http.StatusOK
+	arrived, crowded := time.Now(), c.open.Load() > manyOpen
+	if !d.gate.Admit(r.Context(), admission.Priority{Known: true, Opening: serve.opens, Owner: owner}) {
+		if r.Context().Err() == nil {
+			d.turnAway(w, c)
 		}
-	}, func() { d.turnAway(r) })
+		if crowded {
+			host.Sleep(r.Context(), room.Wait-time.Since(arrived))
+		}
+		return d.askAgain(w), nil
+	}
+	c.refusals.Store(0)
+	c.conn.MarkProven()
+	if d.OnQuery != nil && r.URL.RawQuery != "" {
+		d.OnQuery(r.URL.Query())
+	}
+	reply := serve.job(context.WithValue(r.Context(), senderKey{}, from))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	return http.StatusOK, padding.PadReply(w.Header(), reply)
 }
 
-// contain is deferred, so that a panic costs one request or connection, as it does in package http. Anyone can reach every gateway at once.
-func contain() { recover() }
+// A parsed request waits for the gate.
+type parsed struct {
+	job   Job
+	opens bool
+}
 
-func (d *door) admitted(r *request) {
-	r.caller.refusals.Store(0)
-	r.caller.conn.MarkProven()
-	if _, query, _ := strings.Cut(r.target, "?"); query != "" && d.OnQuery != nil {
-		values, _ := url.ParseQuery(query)
-		d.OnQuery(values)
+func (d *door) receive(w http.ResponseWriter, r *http.Request) (parsed, gatewayhttp.Padding, error) {
+	arriving := &transfer{pool: d.transfers, evict: func() { http.NewResponseController(w).SetReadDeadline(time.Now()) }}
+	defer arriving.close()
+	arriving.grow(0)
+	sent, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(w, r.Body, maxBody), arriving))
+	if err != nil {
+		return parsed{}, gatewayhttp.Padding{}, err
+	}
+	body, padding := gatewayhttp.Unpad(sent)
+	job, err := d.parse(body)
+	return parsed{job, err == nil && d.Opens != nil && d.Opens(body)}, padding, err
+}
+
+// send writes a reply as a transfer. Package http would write its end only after the handler has returned, where nothing
+// can count or evict it. That is left to it for one reply on a connection, and is all that HTTP/1 can have.
+func (d *door) send(w http.ResponseWriter, r *http.Request, c *caller, status int, body []byte) {
+	control, sent := http.NewResponseController(w), make(chan struct{})
+	defer close(sent)
+	leaving := &transfer{pool: d.transfers, evict: func() {
+		control.SetWriteDeadline(time.Now())
+		go func() {
+			select {
+			case <-sent:
+			case <-time.After(resetWait):
+				c.conn.Close()
+			}
+		}()
+	}}
+	defer leaving.close()
+	leaving.grow(len(body))
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	w.Write(body)
+	if r.ProtoMajor > 1 && c.replying.Swap(true) {
+		control.Flush()
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.com/hopscotch/internal/host/metrics"
 )
 
 // A child is a process that ends when this one does, however that happens.
@@ -36,7 +38,7 @@ func spawn(log, program string, args, env []string, prepare func() error) (*chil
 		return nil, err
 	}
 	c := &child{cmd: exec.Command(program, args...), done: make(chan error, 1), holds: map[any]bool{}}
-	c.cmd.Env = append(os.Environ(), env...)
+	c.cmd.Env = append(append(os.Environ(), metrics.CrashOnPanic+"=1"), env...)
 	// Through a pipe, the log goes on when the child's disk is made full.
 	pipe := &struct{ io.Writer }{file}
 	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = pipe, pipe, tiedToParent()
