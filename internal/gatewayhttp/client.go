@@ -48,7 +48,7 @@ type Dialer = line.Dialer
 type BusyError struct {
 	RetryAfter time.Duration
 	Stated     bool // the refusal gave that time. Otherwise it is a guess
-	Doubtful   bool // the time is a front's, which may only lack a connection for a moment: see [Doubt]
+	Doubtful   bool // the refusal is a front's, which may have lost its server, or only lack a connection for a moment: see [Doubt]
 	Unproven   bool // it did not come inside TLS, so anyone on the way may have caused it
 }
 
@@ -262,9 +262,9 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		}
 		if err == nil {
 			reply, err = interpret(resp, reply)
-			switch {
-			case err == nil || errors.As(err, new(*BusyError)):
-				c.noteAnswer(cn, err != nil)
+			switch busy, _ := errors.AsType[*BusyError](err); {
+			case err == nil || busy != nil:
+				c.noteAnswer(cn, busy, start)
 			case isStray(resp) && !resent:
 				resent = true
 				continue
@@ -302,9 +302,14 @@ func (c *Client) shun(cn *conn) (left bool) {
 	return cn.left.Load()
 }
 
-func (c *Client) noteAnswer(cn *conn, busy bool) {
+// noteAnswer takes nil for one that was no refusal.
+func (c *Client) noteAnswer(cn *conn, busy *BusyError, asked time.Time) {
 	c.experience.tell(func(s *schedule.Scheduler, now time.Time) {
-		cn.left.CompareAndSwap(false, s.Answered(&c.target, cn.way, busy, now))
+		if busy != nil && busy.Doubtful {
+			cn.left.CompareAndSwap(false, s.FrontIsBusy(&c.target, cn.way, asked, now))
+		} else {
+			cn.left.CompareAndSwap(false, s.Answered(&c.target, cn.way, busy != nil, now))
+		}
 	})
 }
 
@@ -338,19 +343,17 @@ func retryAfter(h http.Header) time.Duration {
 	return time.Duration(seconds) * time.Second
 }
 
-// isFronts reports whether a response is a front's refusal for overload. A gateway's own, or a lifeline's, is 503 with no body.
-func isFronts(code int, body []byte) bool {
-	return code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && len(body) > 0
-}
-
-// interpret returns the message in a response's body.
+// interpret returns the message in a response's body. A gateway's own refusal, or a lifeline's, is a 503 with a wait and no body.
+// A front's other errors from 500 up say that its server has failed. It cannot know for how long, so their wait is ignored.
 func interpret(resp *http.Response, body []byte) ([]byte, error) {
 	reply, padding := Unpad(body)
 	switch code, wait := resp.StatusCode, retryAfter(resp.Header); {
-	case code >= http.StatusBadRequest && wait > 0:
-		return nil, &BusyError{RetryAfter: min(wait, maxBusyWait), Stated: true, Doubtful: isFronts(code, body)}
+	case code == http.StatusServiceUnavailable && wait > 0:
+		return nil, &BusyError{RetryAfter: min(wait, maxBusyWait), Stated: true, Doubtful: len(body) > 0}
+	case code/100 == 4 && wait > 0:
+		return nil, &BusyError{RetryAfter: min(wait, maxBusyWait), Stated: true, Doubtful: true}
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests:
-		return nil, &BusyError{RetryAfter: busyWait}
+		return nil, &BusyError{RetryAfter: busyWait, Doubtful: true}
 	case code != http.StatusOK:
 		return nil, fmt.Errorf("the gateway answered %d %s", code, http.StatusText(code))
 	case padding == (Padding{}) && wire.Unmarshal(reply, new(message.Reply)) != nil:

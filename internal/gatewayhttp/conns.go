@@ -151,7 +151,7 @@ func (c *Client) takeConn(freezes bool) (_ *conn, busy int) {
 }
 
 func (c *Client) addConn(session, wanted context.Context) error {
-	cn, _, err := c.connect(wanted)
+	cn, fault, err := c.connect(wanted)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if wanted.Err() != nil || err == errDropped || err == nil && c.lacks(cn.way.Front) { // That is no fault of the gateway's, so the callers dial again.
@@ -159,7 +159,7 @@ func (c *Client) addConn(session, wanted context.Context) error {
 			go cn.Close()
 		}
 		return nil
-	} else if isBusyAlert(err) {
+	} else if fault == schedule.Overloaded {
 		return &BusyError{RetryAfter: busyWait, Unproven: true}
 	} else if err != nil {
 		return err

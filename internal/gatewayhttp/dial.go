@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/schedule"
 )
 
@@ -17,12 +18,13 @@ var (
 	errDropped = errors.New("nobody was waiting for the dial")
 )
 
-// A dial is a [schedule.Dial] that is being carried out. All but done is under the lock of the Experience.
+// A dial is a [schedule.Dial] that is being carried out. It is under the lock of the Experience, until it is done.
 type dial struct {
 	*schedule.Dial
 	client *Client
-	done   chan *conn // gets nil if it has failed
-	err    error      // of the trial that got furthest
+	done   chan struct{}
+	conn   *conn // nil if it has failed
+	err    error // of the trial that got furthest
 }
 
 type trial struct {
@@ -33,7 +35,7 @@ type trial struct {
 
 // connect returns a new connection, by whichever way the scheduler finds. Otherwise it says how far that got.
 func (c *Client) connect(ctx context.Context) (*conn, schedule.Fault, error) {
-	e, d := c.experience, &dial{client: c, done: make(chan *conn, 1), err: errResting}
+	e, d := c.experience, &dial{client: c, done: make(chan struct{}), err: errResting}
 	e.tell(func(s *schedule.Scheduler, now time.Time) {
 		d.Dial = s.Dial(&c.target, now)
 		e.dials[d.Dial] = d
@@ -48,8 +50,9 @@ func (c *Client) connect(ctx context.Context) (*conn, schedule.Fault, error) {
 			}
 		})
 	})()
-	if cn := <-d.done; cn != nil {
-		return cn, schedule.NoFault, nil
+	<-d.done
+	if d.conn != nil {
+		return d.conn, schedule.NoFault, nil
 	}
 	if d.Dropped {
 		d.err = errDropped
@@ -57,9 +60,17 @@ func (c *Client) connect(ctx context.Context) (*conn, schedule.Fault, error) {
 	return nil, max(fault, d.Fault), d.err
 }
 
+// end stops whatever trials the dial still has, so that none can end it again.
 func (d *dial) end(cn *conn) {
-	delete(d.client.experience.dials, d.Dial)
-	d.done <- cn
+	e := d.client.experience
+	delete(e.dials, d.Dial)
+	for order := range e.trials {
+		if order.Dial == d.Dial {
+			e.stopTrial(order)
+		}
+	}
+	d.conn = cn
+	close(d.done)
 }
 
 // await counts a caller who wants a connection, until leave is called.
@@ -102,7 +113,7 @@ func (d *dial) begin(order *schedule.Trial) *trial {
 				go t.conn.Close()
 			case !wanted:
 			case err != nil:
-				fault := faultOf(err, reached)
+				fault := faultOf(t.Way, err, reached)
 				if fault > d.Fault {
 					d.err = err
 				}
@@ -122,13 +133,13 @@ func (d *dial) begin(order *schedule.Trial) *trial {
 }
 
 // faultOf returns the step at which a trial has failed.
-func faultOf(err error, reached bool) schedule.Fault {
+func faultOf(way schedule.Way, err error, reached bool) schedule.Fault {
 	switch {
 	case errors.As(err, new(*net.DNSError)):
 		return schedule.NoName
 	case !reached:
 		return schedule.NoConnection
-	case isBusyAlert(err):
+	case isBusyAlert(err) && way.Front.Pin != record.Hash{}: // Only our own servers mean that by it, and they have pins.
 		return schedule.Overloaded
 	case errors.Is(err, errWrongKey), errors.As(err, new(x509.HostnameError)), errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.CertificateInvalidError)):
 		return schedule.Impostor

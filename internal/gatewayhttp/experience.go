@@ -75,8 +75,7 @@ func (e *Experience) tell(news func(s *schedule.Scheduler, now time.Time)) {
 	news(s, now)
 	orders := s.Step(now, slack)
 	for _, t := range orders.Stop {
-		e.trials[t].stop()
-		delete(e.trials, t)
+		e.stopTrial(t)
 	}
 	for _, t := range orders.Begin {
 		e.trials[t] = e.dials[t.Dial].begin(t)
@@ -90,6 +89,14 @@ func (e *Experience) tell(news func(s *schedule.Scheduler, now time.Time)) {
 	}
 	if f, n := s.Obstacle(now); (f != obstacle || n != lost) && e.changed != nil {
 		go e.changed()
+	}
+}
+
+// stopTrial is called with the lock held.
+func (e *Experience) stopTrial(order *schedule.Trial) {
+	if t := e.trials[order]; t != nil {
+		t.stop()
+		delete(e.trials, order)
 	}
 }
 

@@ -19,10 +19,10 @@ func TestABusyGatewaysHintIsObeyedWithinBounds(t *testing.T) {
 }
 
 func TestAHintCountsWithAnyRefusalAndAsADate(t *testing.T) {
-	for _, status := range []int{http.StatusForbidden, http.StatusTooManyRequests, http.StatusBadGateway} {
+	for _, status := range []int{http.StatusForbidden, http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		for _, header := range []string{"9", "Fri, 01 Jan 1999 00:00:09 GMT"} {
 			_, err := interpret(&http.Response{StatusCode: status, Header: http.Header{"Retry-After": {header}, "Date": {"Fri, 01 Jan 1999 00:00:00 GMT"}}}, nil)
-			if busy, ok := errors.AsType[*BusyError](err); !ok || *busy != (BusyError{RetryAfter: 9 * time.Second, Stated: true, Doubtful: status == http.StatusTooManyRequests}) {
+			if busy, ok := errors.AsType[*BusyError](err); !ok || *busy != (BusyError{RetryAfter: 9 * time.Second, Stated: true, Doubtful: status != http.StatusServiceUnavailable}) {
 				t.Errorf("%d, Retry-After %q: %v", status, header, err)
 			}
 		}

@@ -12,12 +12,13 @@ import (
 // controls. It dials only what the council has listed, so a gateway cannot send a server elsewhere by the fronts that it signs.
 func NewForServer(g record.Gateway, dial Dialer) *Client {
 	c := New(g, dial)
-	c.SetFronts(serverFronts(g))
+	c.SetFronts(ServerFronts(g))
 	return c
 }
 
-// serverFronts returns the URL's own host, then that name at the front's address, and then the entry as clients use it.
-func serverFronts(g record.Gateway) []record.Gateway {
+// ServerFronts returns the URL's own host, then that name at the front's address, and then the entry as clients use it.
+// They follow from the roster alone, so they are the same for everyone.
+func ServerFronts(g record.Gateway) []record.Gateway {
 	if g.Front == "" || g.Pin != (record.Hash{}) && g.Addr != "" { // No other domain has a part in it.
 		return []record.Gateway{g}
 	}

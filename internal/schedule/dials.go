@@ -208,7 +208,7 @@ func (s *Scheduler) advance(d *Dial, now time.Time) *Trial {
 	case next.Way.asksPublicly() && len(open) == 0 && d.failedAtOnce(now):
 		// The other ways have failed at once, as when a front restarts. They get resolveAfter too.
 		s.noteFailure(d, now)
-		if d.Fault == Overloaded {
+		if d.Fault == Overloaded && s.LostAt(d.Target.Gateway).IsZero() { // Anyone can say "busy", so that only puts the resolvers off.
 			s.fail(d, now)
 		}
 		d.trials, d.pausedUntil = nil, now.Add(nextAfter)
@@ -276,12 +276,18 @@ func (s *Scheduler) nextTrial(d *Dial, now time.Time) *Trial {
 	return again
 }
 
-// lastLike returns the latest trial of a way, or of another that led to the same front at the same address.
-func (d *Dial) lastLike(way Way) *Trial {
-	for _, t := range slices.Backward(d.trials) {
-		if t.Way == way || t.Way.Front == way.Front && way.Addr.IsValid() && (t.Way.Addr == way.Addr || t.at == way.Addr) {
+// lastLike returns a trial of a way, or of another that led to the same front at the same address: one that is open, or else the latest.
+// So no way has two open trials, and [Scheduler.begin] forgets none that is open.
+func (d *Dial) lastLike(way Way) (last *Trial) {
+	for _, t := range d.trials {
+		sameAddress := way.Addr.IsValid() && (t.Way.Addr == way.Addr || t.at == way.Addr)
+		if t.Way != way && (t.Way.Front != way.Front || !sameAddress) {
+			continue
+		}
+		if t.isOpen() {
 			return t
 		}
+		last = t
 	}
-	return nil
+	return last
 }

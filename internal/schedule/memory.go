@@ -46,8 +46,7 @@ func (s *Scheduler) Shun(t *Target, w Way) (leave bool) {
 	return s.order(t)[0] != w
 }
 
-// Answered notes a server's answer, and reports whether to leave that way. One that has long said
-// only "busy" is shunned, since a front also says that when it has lost its server.
+// Answered notes a server's own answer, and reports whether to leave that way.
 func (s *Scheduler) Answered(t *Target, w Way, busy bool, now time.Time) (leave bool) {
 	if t.Gateway != "" {
 		s.obstacles = obstacles{workedAt: now}
@@ -57,16 +56,21 @@ func (s *Scheduler) Answered(t *Target, w Way, busy bool, now time.Time) (leave 
 		s.Worked = append(slices.DeleteFunc(s.Worked, func(h record.Hash) bool { return h == st.hash }), st.hash)
 		s.Worked = s.Worked[max(0, len(s.Worked)-MaxWorked):]
 	}
-	switch {
-	case !busy:
-		s.events++
-		st.served, st.blamed, st.cut, st.busySince = s.events, 0, false, time.Time{}
-	case st.busySince.IsZero():
-		st.busySince = now
-	case now.Sub(st.busySince) >= leaveBusyAfter:
-		return s.Shun(t, w)
+	if busy {
+		return s.saidBusy(t, w, now)
 	}
+	s.events++
+	st.served, st.blamed, st.cut, st.busySince = s.events, 0, false, time.Time{}
 	return false
+}
+
+// saidBusy shuns a way that has long said nothing else, and reports whether to leave it.
+func (s *Scheduler) saidBusy(t *Target, w Way, now time.Time) (leave bool) {
+	st := s.standing(w)
+	if st.busySince.IsZero() {
+		st.busySince = now
+	}
+	return now.Sub(st.busySince) >= leaveBusyAfter && s.Shun(t, w)
 }
 
 // HasWorked reports whether Worked has any way through a front.

@@ -33,6 +33,13 @@ func (s *Scheduler) NotPassedOn(t *Target, began, now time.Time) {
 	s.note(t.Gateway, NotPassedOn, began, now)
 }
 
+// FrontIsBusy notes that a front has refused a request, as it does for overload, and also when it has lost its server.
+// It reports whether to leave that way.
+func (s *Scheduler) FrontIsBusy(t *Target, w Way, began, now time.Time) (leave bool) {
+	s.note(t.Gateway, Overloaded, began, now)
+	return s.saidBusy(t, w, now)
+}
+
 // noteFailure takes silence for nothing while this machine is short of processors.
 func (s *Scheduler) noteFailure(d *Dial, now time.Time) {
 	f := d.Waiting()
@@ -42,17 +49,24 @@ func (s *Scheduler) noteFailure(d *Dial, now time.Time) {
 }
 
 func (o *obstacles) note(url string, f Fault, began, now time.Time) {
-	if url == "" || !began.After(o.workedAt) || f == Overloaded {
+	if url == "" || !began.After(o.workedAt) {
 		return
 	}
 	if now.After(o.until) {
 		*o = obstacles{workedAt: o.workedAt, since: began, lostAt: map[string]time.Time{}}
 	}
 	o.until = now.Add(FailuresLast)
-	if now.Sub(o.since) >= failuresCount {
+	shownAfter, lostAfter := failuresCount, time.Duration(0)
+	switch f {
+	case Overloaded:
+		shownAfter, lostAfter = overloadLasts, overloadLasts
+	case Silent, NotPassedOn:
+		lostAfter = overloadLasts
+	}
+	if now.Sub(o.since) >= shownAfter {
 		o.fault = f
 	}
-	if f != Silent && f != NotPassedOn || now.Sub(o.since) >= overloadLasts {
+	if lostAfter == 0 || now.Sub(o.since) >= lostAfter {
 		o.lostAt[url] = now
 	}
 }

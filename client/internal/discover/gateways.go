@@ -169,7 +169,7 @@ func (g *Gateways) relist(listed []listing) {
 		r := g.routes[l.URL]
 		r.zone = l.fronts[0].Zone
 		r.direct.SetFronts(l.fronts)
-		r.tunnelled.SetFronts([]record.Gateway{l.Gateway}) // Any other might have been given to this client alone, and so name it to the portal.
+		r.tunnelled.SetFronts(gatewayhttp.ServerFronts(l.Gateway)) // A signed one might have been given to this client alone, and so name it to the portal.
 	}
 }
 

@@ -401,3 +401,30 @@ func bypassFirst(g *Gateways) {
 		g.ranking.BypassMissed(v.Now)
 	})
 }
+
+// A frontlessTunnel is an egress for which the roster's front has left its CDN.
+type frontlessTunnel struct{ openTunnel }
+
+func (t *frontlessTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if strings.HasPrefix(addr, "gone.abroad:") {
+		return nil, net.ErrClosed
+	}
+	return t.openTunnel.Dial(ctx, addr)
+}
+
+// Bug 4254: fronts change with no amendment, so the roster's may be gone.
+func TestAConnectedClientHidesItsAddressAfterAChangeOfFronts(t *testing.T) {
+	t.Parallel()
+	roster, direct := *newWorld(t, 4, 1).Roster(), new(atomic.Int32)
+	gateway := roster.Gateways[0]
+	gateway.Front = "gone.abroad"
+	meter := line.NewMeter(func(context.Context, string) (net.Conn, error) {
+		direct.Add(1)
+		return nil, net.ErrClosed
+	})
+	g := NewGateways(meter, new(frontlessTunnel), []record.Gateway{gateway})
+	defer g.Close()
+	if _, err := g.pathsTo(1, true)[0].Ask(t.Context(), &message.Ping{}); err != nil || direct.Load() > 0 {
+		t.Errorf("through the tunnel: %v, with %d direct dials", err, direct.Load())
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/hopscotch/internal/host"
 )
 
 const maxConfig = 16 << 20
@@ -101,7 +103,7 @@ type Config struct {
 
 // ReadConfig returns an empty Config with any error.
 func ReadConfig(path string) (*Config, error) {
-	text, err := readText(path, maxConfig)
+	text, err := host.ReadText(path, maxConfig)
 	if err != nil || len(text) == 0 {
 		return new(Config), err
 	}

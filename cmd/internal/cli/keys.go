@@ -4,13 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
@@ -19,23 +14,9 @@ import (
 // maxFile is far above any network file, and stops a wrong path from filling memory.
 const maxFile = 64 << 20
 
-// readText returns a file as UTF-8. Windows may have saved it with a byte-order mark, or as UTF-16.
-func readText(path string, limit int) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), int64(limit)+1))
-	if err == nil && len(text) > limit {
-		err = fmt.Errorf("%s is too long: the limit is %d MiB", path, limit>>20)
-	}
-	return text, err
-}
-
 // ParseFile reads a file of text, and names it in any error. If there is no such file, it gives the advice.
 func ParseFile[T any](path string, parse func([]byte) (T, error), advice string) (v T, err error) {
-	b, err := readText(path, maxFile)
+	b, err := host.ReadText(path, maxFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return v, fmt.Errorf("%s: %w: check the path, or %s", path, fs.ErrNotExist, advice)
 	} else if err != nil {

@@ -33,7 +33,7 @@ func TestAConnectionTurnedAwayGetsAHint(t *testing.T) {
 				}
 			})
 			for range 20 {
-				c := gatewayhttp.New(record.Gateway{URL: "https://gateway.example/", Addr: ln.Addr().String()}, new(host.Host).Dial)
+				c := gatewayhttp.New(record.Gateway{URL: "https://gateway.example/", Addr: ln.Addr().String(), Pin: record.Hash{1}}, new(host.Host).Dial)
 				_, err := c.Post(t.Context(), nil, 10*time.Second)
 				if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); !ok || busy.RetryAfter <= 0 {
 					t.Errorf("got %v, want a hint", err)

@@ -30,6 +30,7 @@ const (
 	// A domain has probeFor to show that it leads to this gateway. One that does not is tried again after probeAgain.
 	probeFor, probeAgain = 10 * time.Second, 10 * time.Minute
 	probeKey             = "p"
+	maxReserve           = 1 << 20
 )
 
 // ReserveConfig sets up a Reserve.
@@ -69,6 +70,7 @@ type swaps struct {
 type swap struct {
 	Blocked string         `json:"blocked"` // see keyOf
 	By      record.Gateway `json:"by"`
+	Undone  bool           `json:"undone,omitempty"` // its domain has been taken out of the file
 }
 
 // keyOf leaves out what changes when the same front is signed again.
@@ -144,10 +146,13 @@ func (r *Reserve) publish() (unused, replaceable []record.Gateway) {
 	fault := Load(r.cfg.Dir, n)
 	entry, listed := n.Roster().GatewayByKey(r.cfg.Signer.Key())
 	domains, warning := r.readDomains(entry)
+	if listed {
+		warning = errors.Join(warning, r.followFile(domains, warning == nil))
+	}
 	var now []record.Gateway
 	if listed {
 		given, ok := r.given(entry)
-		want, open := r.swaps.apply(given, domains)
+		want, open := r.swaps.apply(given)
 		if ok && !slices.Equal(want, given) {
 			fault = r.sign(entry, want)
 		}
@@ -178,6 +183,29 @@ func (r *Reserve) publish() (unused, replaceable []record.Gateway) {
 	return unused, replaceable
 }
 
+// followFile notes which swaps are undone. Only a file that was read whole shows that a domain has been taken out.
+func (r *Reserve) followFile(domains []record.Gateway, whole bool) error {
+	next := swaps{r.swaps.Last, slices.Clone(r.swaps.Made)}
+	for i, made := range next.Made {
+		inFile := slices.ContainsFunc(domains, func(d record.Gateway) bool { return keyOf(d) == keyOf(made.By) })
+		next.Made[i].Undone = !inFile && (whole || made.Undone)
+	}
+	if slices.Equal(next.Made, r.swaps.Made) {
+		return nil
+	}
+	return r.save(next)
+}
+
+// save makes swaps durable, and only then puts them in use.
+func (r *Reserve) save(next swaps) error {
+	text, _ := json.Marshal(next)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(r.swapsFile()), 0o700), host.WriteFile(r.swapsFile(), text, 0o600)); err != nil {
+		return fmt.Errorf("saving which fronts it has replaced: %w", err)
+	}
+	r.swaps = next
+	return nil
+}
+
 // given returns the fronts that the operator has signed for this entry, or else the entry's own.
 func (r *Reserve) given(entry record.Gateway) (fronts []record.Gateway, ok bool) {
 	signed, err := read(r.cfg.Dir)
@@ -199,11 +227,11 @@ func (r *Reserve) sign(entry record.Gateway, fronts []record.Gateway) error {
 }
 
 // apply returns the fronts to sign, and those of them that can be replaced.
-func (s *swaps) apply(given, domains []record.Gateway) (fronts, replaceable []record.Gateway) {
+func (s *swaps) apply(given []record.Gateway) (fronts, replaceable []record.Gateway) {
 	fronts = slices.Clone(given)
 	var borrowed []record.Gateway // that have no domain beside them
 	for i, front := range given {
-		by, swapped := s.successor(front, domains)
+		by, swapped := s.successor(front)
 		switch {
 		case !isBorrowed(front) && swapped:
 			by.Zone = front.Zone
@@ -223,14 +251,14 @@ func (s *swaps) apply(given, domains []record.Gateway) (fronts, replaceable []re
 }
 
 // successor returns the last domain to have taken over from a front, of those that are still in the file.
-func (s *swaps) successor(front record.Gateway, domains []record.Gateway) (by record.Gateway, ok bool) {
+func (s *swaps) successor(front record.Gateway) (by record.Gateway, ok bool) {
 	key := keyOf(front)
 	for _, made := range s.Made {
 		if made.Blocked != key {
 			continue
 		}
 		key = keyOf(made.By) // That may have been blocked in its turn, and taken out of the file.
-		if slices.ContainsFunc(domains, func(d record.Gateway) bool { return keyOf(d) == key }) {
+		if !made.Undone {
 			by, ok = made.By, true
 		}
 	}
@@ -244,9 +272,11 @@ func isBorrowed(front record.Gateway) bool {
 
 // readDomains returns the good lines of the file, and what is wrong with the first other. No error names a domain.
 func (r *Reserve) readDomains(entry record.Gateway) (domains []record.Gateway, err error) {
-	text, err := os.ReadFile(filepath.Join(r.cfg.Dir, "reserve"))
+	text, err := host.ReadText(filepath.Join(r.cfg.Dir, "reserve"), maxReserve)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("reading its reserve: %w", err)
 	}
 	for i, line := range strings.Split(string(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
@@ -280,14 +310,11 @@ func (r *Reserve) replace(ctx context.Context, blocked record.Gateway, unused []
 			made[i].Blocked = ""
 		}
 	}
-	next := swaps{r.cfg.Host.Now(), append(made, swap{keyOf(blocked), domain})}
-	text, _ := json.Marshal(next)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(r.swapsFile()), 0o700), host.WriteFile(r.swapsFile(), text, 0o600)); err != nil {
+	if err := r.save(swaps{r.cfg.Host.Now(), append(made, swap{Blocked: keyOf(blocked), By: domain})}); err != nil {
 		r.refused[keyOf(domain)] = time.Now()
 		r.cfg.Log.Warn("a blocked front cannot be replaced, since that could not be saved", "err", err)
 		return
 	}
-	r.swaps = next
 	r.publish()
 	r.cfg.Log.Warn("clients cannot reach a front, so a domain of the reserve has replaced it: publish a new link", "left", len(unused)-1)
 }

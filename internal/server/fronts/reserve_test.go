@@ -21,6 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/knownbug"
@@ -281,5 +283,44 @@ func TestAStrangerCannotKeepABlockedFrontInUse(t *testing.T) {
 		s.report(100, 1, 0)
 		s.report(30, 0) // These are one stranger's.
 		s.want("once a is blocked", "c b")
+	})
+}
+
+// Bug 4152.
+func TestAReserveThatIsSavedOtherwiseUndoesNothing(t *testing.T) {
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("https://c.abroad/\r\n")
+	for name, c := range map[string]struct{ text, warning string }{
+		"a byte-order mark": {"\ufeffhttps://c.abroad/\r\nhttps://d.abroad/\r\n", ""},
+		"UTF-16":            {utf16, "used up"},
+		"a slip":            {"htps://c.abroad/\nhttps://d.abroad/\n", "line 1"},
+		"too long":          {strings.Repeat("#\n", maxReserve), "too long"},
+	} {
+		fakeclock.Run(t, func(t *testing.T) {
+			s := newSite(t, threeDomains)
+			s.report(20, 1, 0)
+			s.want("once a is blocked", "c b")
+			s.write("reserve", c.text)
+			s.want("with "+name, "c b")
+			s.start()
+			s.want("after a restart with "+name, "c b")
+			if c.warning != "" {
+				s.wantWarning(c.warning)
+			} else {
+				s.check(s.reserve.Load().Warn())
+			}
+		})
+	}
+}
+
+func TestAFaultyReserveBringsNoDomainBackThatWasTakenOut(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		s := newSite(t, threeDomains)
+		s.report(20, 1, 0)
+		s.want("once a is blocked", "c b")
+		s.write("reserve", "https://d.abroad/\n")
+		s.sign()
+		s.write("reserve", "a slip\n")
+		s.start()
+		s.want("after it was undone", "a b")
 	})
 }
