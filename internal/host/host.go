@@ -49,6 +49,8 @@ type Host struct {
 	NoBBR bool
 	// NowFunc, if not nil, replaces Now.
 	NowFunc func() time.Time
+	// Meter, if not nil, is what OpenMeter returns.
+	Meter *Meter
 }
 
 // ParseProxy parses socks5://[user[:password]@]host:port.

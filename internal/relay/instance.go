@@ -100,7 +100,11 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 	tasks.Go(func() { in.keepStanding(life) })
 	tasks.Go(func() { in.callRolls(life) })
 	tasks.Go(func() { in.tellRefusals(life) })
-	tasks.Go(func() { in.watchPace(life, host.Sleep, host.Drops) })
+	tasks.Go(func() {
+		meter, done := in.Host.OpenMeter()
+		defer done()
+		in.watchPace(life, meter)
+	})
 	tasks.Go(func() { in.tellRoom(life) })
 	tasks.Go(func() { in.keepDeposit(life) })
 	if len(in.doors) > 1 {

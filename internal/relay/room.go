@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -16,9 +15,8 @@ const (
 	// rollRest follows each, since a ping costs an idle phone battery.
 	rollRest = 15 * time.Second
 
-	// A relay is short of processors if a check, made every paceCheck, comes longWait late.
+	// paceCheck is how often a relay reads its host's meter.
 	paceCheck = time.Second
-	longWait  = 500 * time.Millisecond
 )
 
 // admit reports whether there is room for a connection. A lack of places calls the roll, since dead connections may hold some.
@@ -32,27 +30,20 @@ func (in *instance) admit(remote string) bool {
 // refusing comes before a client is turned away or evicted: see tellRefusals.
 func (in *instance) refusing() { host.Wake(in.refused) }
 
-// watchPace counts a wait for a processor as a refusal, since no client was served meanwhile. To the portal it looks like a failing line.
-// A kernel that drops packets then makes the relay look blocked, so the portal is told of that too. Without
-// a shortage it is not, or a censor could keep people on a blocked relay with a few bad packets.
-func (in *instance) watchPace(ctx context.Context, sleep func(context.Context, time.Duration) bool, drops func() (uint64, bool)) {
-	var late time.Time // when a check last was
-	var before uint64
-	for began := time.Now(); sleep(ctx, paceCheck); began = time.Now() {
-		runtime.Gosched() // A timer goes ahead of other work that is waiting.
-		lately, isLate := began.Sub(late) < timing.Settle, time.Since(began) > paceCheck+longWait
-		if isLate {
-			late = time.Now()
-		} else if !lately {
-			continue
-		}
-		count, known := drops()
-		dropping := isLate && !known || lately && count != before
-		before = count
+// watchPace counts a shortage of processors as a refusal, since no client was served meanwhile. To the portal it looks like a failing line.
+// A kernel that drops packets then makes the relay look blocked, so the portal is told of that too.
+func (in *instance) watchPace(ctx context.Context, meter *host.Meter) {
+	for last := host.Steady(); host.Sleep(ctx, paceCheck); {
+		now := host.Steady()
+		fresh := meter.Between(last, now)
+		lately := meter.Between(last.Add(-timing.Settle), now) // Drops go on while it works through what has queued.
+		lately.Drops = meter.Between(last.Add(-paceCheck), now).Drops
+		last = now
+		dropping := fresh.Dropping() || lately.Drops > 0 && lately.Dropping()
 		if dropping {
 			in.dropping.Store(true)
 		}
-		if isLate || dropping {
+		if dropping || fresh.Starved() {
 			in.refusing()
 		}
 	}

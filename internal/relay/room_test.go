@@ -9,40 +9,33 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-func TestARelayReportsOnlyALongWaitForAProcessor(t *testing.T) {
-	for wait, want := range map[time.Duration]bool{0: false, 400 * time.Millisecond: false, time.Second: true} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			in := &instance{refused: make(chan struct{}, 1)}
-			in.watchPace(ctx, func(ctx context.Context, d time.Duration) bool { return host.Sleep(ctx, d+wait) }, host.Drops)
-			if reported := len(in.refused) > 0; reported != want {
-				t.Errorf("waits of %v: reported is %v", wait, reported)
-			}
-		})
-	}
-}
-
-func TestARelaySaysThatItDropsPacketsOnlyInAShortage(t *testing.T) {
+// Bug 4200: stalls of under half a second went untold, however much of the time they took.
+func TestARelayTellsOfAShortageAndOfDropsOnlyInOne(t *testing.T) {
+	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		wait        time.Duration
-		each        uint64 // packets dropped between checks
-		known, want bool
+		stall, run         time.Duration
+		drops              uint64 // in each turn
+		strained, dropping bool
 	}{
-		"starved, and dropping":          {time.Second, 1, true, true},
-		"starved, and it cannot tell":    {time.Second, 0, false, true},
-		"starved, and its kernel copes":  {time.Second, 0, true, false},
-		"sent bad packets, with no wait": {0, 1, true, false},
-		"prompt, and it cannot tell":     {0, 0, false, false},
+		"short stalls, and dropping":     {380 * ms, 20 * ms, 1, true, true},
+		"shorter stalls":                 {100 * ms, 100 * ms, 0, true, false},
+		"starved, and its kernel copes":  {time.Second, 50 * ms, 0, true, false},
+		"a stall now and then":           {100 * ms, 3 * time.Second, 0, false, false},
+		"sent bad packets, with no wait": {0, time.Second, 1, false, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), 4500*time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			in, count := &instance{refused: make(chan struct{}, 1)}, uint64(7)
-			sleep := func(ctx context.Context, d time.Duration) bool { return host.Sleep(ctx, d+c.wait) }
-			in.watchPace(ctx, sleep, func() (uint64, bool) { count += c.each; return count, c.known })
-			if in.dropping.Load() != c.want {
-				t.Errorf("%s: dropping is %v", name, !c.want)
+			in, meter := &instance{refused: make(chan struct{}, 1)}, new(host.Meter)
+			go func() {
+				for began := host.Steady(); host.Sleep(ctx, c.run+c.stall); began = host.Steady() {
+					meter.NoteStall(began.Add(c.run), host.Steady())
+					meter.NoteDrops(began, host.Steady(), c.drops)
+				}
+			}()
+			in.watchPace(ctx, meter)
+			if strained := len(in.refused) > 0; strained != c.strained || in.dropping.Load() != c.dropping {
+				t.Errorf("%s: strained is %v, and dropping %v", name, strained, in.dropping.Load())
 			}
 		})
 	}
