@@ -23,7 +23,7 @@ import (
 // These tests run this revision of the protocol beside the next, as it is imagined in
 // internal/varnia/trial/builds/future.toml. The test's own process is of this revision.
 
-const futureField = "a field of revision 5"
+const futureField = "a field of revision 6"
 
 var compileFuture = sync.OnceValue(func() error {
 	builds, err := trial.Builds()

@@ -26,7 +26,7 @@ func (s *State) goneFor(r *relay) int64 {
 
 // noteGap records that the present epoch has followed an earlier one than the last.
 func (s *State) noteGap(from uint64) {
-	if s.rules != PresentRules {
+	if s.rules < Revision4Rules {
 		return
 	}
 	s.gaps = append(s.gaps, gap{from, s.epoch})
@@ -39,7 +39,7 @@ func (s *State) excuse(epochs uint64) {
 	for i := range s.identities.Len() {
 		s.identities.EditAt(i).seen += uint32(epochs)
 	}
-	if s.rules == PresentRules { // Relays keep their true dates, by which their grants run out: see goneFor.
+	if s.rules >= Revision4Rules { // Relays keep their true dates, by which their grants run out: see goneFor.
 		return
 	}
 	away := int64(epochs) * s.set.Epoch.Milliseconds()

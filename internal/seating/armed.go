@@ -25,7 +25,7 @@ type Terms struct{ Effort, Epoch, Agreed uint32 }
 
 // MayArm reports whether a voucher can be armed anew. Effort is in multiples of the least allowed.
 func (s *State) MayArm(voucher Key, effort int, terms Terms) bool {
-	if s.rules != PresentRules || s.Spent(voucher) {
+	if s.rules < Revision4Rules || s.Spent(voucher) {
 		return false
 	}
 	last := s.armed.Get(shorten(voucher))

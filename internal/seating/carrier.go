@@ -86,10 +86,10 @@ var strictWays = [...]carriers{
 // placeAvoiding is place for someone who is leaving from. A strict line waits for credit, since any other
 // home would waste its voucher. But it may only seem strict, so it does not wait for relays that there are not.
 func (s *State) placeAvoiding(lane int, key Key, from *home, avoid []Carrier) *home {
-	h := s.place(lane, key, s.wishOf(from, avoid))
+	h := s.place(lane, key, s.withoutLostLooks(s.wishOf(from, avoid)))
 	if h == nil && s.Credit(lane) > 0 && slices.Contains(avoid, StrictLine) {
 		avoid = slices.DeleteFunc(slices.Clone(avoid), func(c Carrier) bool { return c == StrictLine })
-		return s.place(lane, key, s.wishOf(from, avoid))
+		return s.place(lane, key, s.withoutLostLooks(s.wishOf(from, avoid)))
 	}
 	return h
 }
@@ -99,16 +99,17 @@ func (s *State) placeAvoiding(lane int, key Key, from *home, avoid []Carrier) *h
 func (s *State) wishOf(from *home, avoid []Carrier) wish {
 	w := s.ownWish(from, avoid)
 	if w.reach&punched != 0 && s.portsScarce() {
-		w.carriers = w.reach & punched
+		w.carriers, w.lost = w.reach&punched, 0 // Its line has just passed UDP.
 	}
 	return w
 }
 
 // ownWish is what the client asks for. Each carrier to avoid is left out in turn, if the rest are still
-// common. But a relay that has gone is no evidence against its carrier, so those who leave it keep that carrier.
+// common. But a relay that has gone is no evidence against its carrier, so those who leave it keep that
+// carrier, unless their line itself shows that it has lost UDP.
 func (s *State) ownWish(from *home, avoid []Carrier) wish {
 	family := anyCarrier // What is common is judged among all of these, or two wishes would single out a sixty-fourth.
-	if slices.Contains(avoid, NoIPv6) || slices.Contains(avoid, UnprovedIPv6) && s.rules >= PresentRules {
+	if slices.Contains(avoid, NoIPv6) || slices.Contains(avoid, UnprovedIPv6) && s.rules >= Revision4Rules {
 		family &= onIPv4
 	}
 	if slices.Contains(avoid, NoPunch) {
@@ -120,17 +121,23 @@ func (s *State) ownWish(from *home, avoid []Carrier) wish {
 			w.carriers, w.reach = strictWays[i]&family, strictWays[i]&family
 		}
 	}
+	var same carriers
 	if from != nil && len(from.held) > 0 {
 		w.leaving = from.held
-		if same := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(same, family) {
-			w.carriers = same
-			return w
+		if own := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(own, family) {
+			same = own
 		}
 	}
+	if s.rules >= Revision5Rules && slices.Contains(avoid, NoUDP) {
+		same &^= overUDP
+	}
 	for _, c := range avoid {
-		if rest := w.carriers &^ inAnyFamily(c); s.common(rest, family) {
+		if rest := w.carriers &^ (inAnyFamily(c) &^ same); s.common(rest, family) {
 			w.carriers = rest
 		}
+	}
+	if w.lost = w.reach &^ w.carriers; same != 0 {
+		w.carriers = same
 	}
 	return w
 }

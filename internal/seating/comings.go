@@ -25,7 +25,7 @@ type comings struct {
 
 // note adds the present time to a list in comings.
 func (s *State) note(times []int64) {
-	if s.rules == PresentRules {
+	if s.rules >= Revision4Rules {
 		copy(times, times[1:])
 		times[len(times)-1] = s.now
 	}

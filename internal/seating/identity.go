@@ -124,6 +124,12 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	case from != nil:
 		s.blame(from, v.Blame)
 		s.drop(from, s.identities.Edit(shorten(v.From)))
+		if s.rules >= Revision5Rules && len(from.held) > 0 && from.last().status().Left { // Its volunteer is told.
+			s.markLeft(from.last())
+		}
+	}
+	if s.rules >= Revision5Rules {
+		h.noteObjections(v.Avoid)
 	}
 	s.noteSent(lane, h)
 	h.needsIPv4 = h.needsIPv4 || slices.Contains(v.Avoid, NoIPv6)
@@ -155,7 +161,7 @@ func (s *State) blame(h *home, what Blame) {
 		h.left++
 		s.note(h.last().left[:])
 	}
-	if h.retired() && s.rules == PresentRules { // Its volunteer is told.
+	if h.retired() && s.rules == Revision4Rules {
 		s.markLeft(h.last())
 	}
 }

@@ -61,6 +61,8 @@ func mayClose(f fit) bool { return f&^(cold|strainedPortal) != 0 }
 type wish struct {
 	carriers carriers // within reach
 	reach    carriers // any other is of no use
+	lost     carriers // within reach, but they seem not to work
+	narrowed bool     // those have been taken out of its reach
 	leaving  []*relay
 }
 
@@ -190,7 +192,7 @@ func (s *State) place(lane int, key Key, w wish) *home {
 	h := options.nthBest(s.draw(options.best))
 	s.join(h, key)
 	want := s.width(lane)
-	if w.carriers != w.reach&s.carriersOf(lane) { // To lack IPv6 leaves the choice as wide, so a censor wastes as many vouchers.
+	if w.narrowed || w.carriers != w.reach&s.carriersOf(lane) { // To lack IPv6 leaves the choice as wide, so a censor wastes as many vouchers.
 		want = (want + 1) / 2
 	}
 	s.openAhead(lane, w.carriers, want-options.withRoom)
@@ -220,7 +222,7 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	}
 	// There is no reserve, so the new home shares the least busy of a sample of the relays.
 	var idlest *relay
-	for _, r := range s.relays.values[max(0, len(s.relays.values)-searchDepth):] {
+	for _, r := range s.sample() {
 		suits := s.mayShare(r) && w.reach.has(r) && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
 		if suits && (idlest == nil || r.load() < idlest.load()) {
 			idlest = r
@@ -231,6 +233,9 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	}
 	return s.drawToOpen(w.reach, MaybeBlocked)
 }
+
+// sample returns the relays among which one to share is sought.
+func (s *State) sample() []*relay { return s.relays.values[max(0, len(s.relays.values)-searchDepth):] }
 
 // lastResort finds a closed home for a voucher that would otherwise be turned away from a small
 // network. Each restart of a relay closes a home, so a few relays soon hold all the homes that they may.

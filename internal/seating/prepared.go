@@ -27,7 +27,7 @@ func (s *State) HomesFor(movers int) int {
 
 // Prepare has up to so many more relays register, for homes that a crowd is about to need.
 func (s *State) Prepare(homes int) {
-	if s.rules != PresentRules {
+	if s.rules < Revision4Rules {
 		return
 	}
 	defer s.SetStrained(s.strained)

@@ -100,12 +100,14 @@ type RelayStatus struct {
 	State RelayState
 	Homes int // that hold it
 	Users int // in those homes
-	// Left says that people have paid to leave it, and that each of its homes, if it still has any, is retired.
+	// Left says that three people have paid to leave it, or two who were its last, and that each of its homes, if it
+	// still has any, is retired. One person's line may be all that has failed.
 	Left bool
 }
 
 func (r *relay) status() RelayStatus {
-	left := r.maybeBlocked && !slices.ContainsFunc(r.homes, func(h *home) bool { return !h.retired() })
+	several := r.left[0] != 0 || r.left[1] != 0 && len(r.homes) == 0
+	left := several && !slices.ContainsFunc(r.homes, func(h *home) bool { return !h.retired() })
 	return RelayStatus{r.Relay, r.state, len(r.homes), r.load(), left}
 }
 

@@ -19,7 +19,7 @@ import (
 func (s *State) Restored(era uint32, reached uint64) {
 	s.era, s.restoredAt = uint8(era), s.epochsSeen
 	s.armed = table.Table[arming]{} // Every earlier voucher is void.
-	if s.rules == PresentRules {
+	if s.rules >= Revision4Rules {
 		s.lostUntil = max(s.lostUntil, min(reached, s.epoch+s.set.Ahead))
 	}
 	for _, h := range slices.Clone(s.homes.values) {

@@ -6,9 +6,12 @@ package seating
 type Rules uint8
 
 const (
-	FirstRules   Rules = iota // of release ec0de8b0: see earlier.go
-	MendedRules               // of release bb53a529
-	PresentRules              // of protocol revision 4
+	FirstRules     Rules = iota // of release ec0de8b0: see earlier.go
+	MendedRules                 // of release bb53a529
+	Revision4Rules              // of release 259a0610
+	Revision5Rules
+
+	PresentRules = Revision5Rules
 )
 
 // NewUnder is New, for a state that follows these rules.

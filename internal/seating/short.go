@@ -11,7 +11,7 @@ const (
 // seatAhead is the number of epochs ahead for which r is seated in h. Nor must a shift use up a seat for days.
 func (s *State) seatAhead(h *home, r *relay) uint64 {
 	full := count(h.seats[:], func(st seat) bool { return st.relay != r && st.until > s.epoch+shortAhead })
-	if s.onShift(r) || s.rules == PresentRules && full >= fullSeats && !s.looksKnockedOut(h) {
+	if s.onShift(r) || s.rules >= Revision4Rules && full >= fullSeats && !s.looksKnockedOut(h) {
 		return shortAhead
 	}
 	return s.set.Ahead
@@ -29,5 +29,5 @@ func (s *State) outranFullGrants(h *home) bool {
 	lately := func(at int64) bool { return at >= s.set.Genesis && s.set.epochAt(at)+s.set.Ahead >= s.epoch }
 	seated := count(h.held, func(r *relay) bool { return !r.shift && lately(r.seatedAt) })
 	served := count(h.held, func(r *relay) bool { return !r.shift && (r.absence == present || lately(r.goneAt)) })
-	return s.rules == PresentRules && served >= K && seated >= K-1 && s.looksKnockedOut(h)
+	return s.rules >= Revision4Rules && served >= K && seated >= K-1 && s.looksKnockedOut(h)
 }

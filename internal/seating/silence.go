@@ -22,7 +22,7 @@ func (s *State) endSilences() {
 	})
 	maps.DeleteFunc(s.silentSince, func(portal Key, since int64) bool {
 		t, troubled := s.troubles[portal]
-		back := s.rules >= PresentRules && s.awake-t.lastSilent >= backAfter.Milliseconds()
+		back := s.rules >= Revision4Rules && s.awake-t.lastSilent >= backAfter.Milliseconds()
 		return !s.silent[portal] && (!troubled || back || since == dismissed) || s.lost(portal)
 	})
 }
@@ -83,7 +83,7 @@ func (s *State) Missed(key Key) {
 // failedToFailOver reports whether r's portal has been silent for timing.SilenceBound, while
 // its operator has another that holds live relays and has had no silence lately.
 func (s *State) failedToFailOver(r *relay) bool {
-	if s.rules != PresentRules || !s.longSilent(r.Portal) {
+	if s.rules < Revision4Rules || !s.longSilent(r.Portal) {
 		return false
 	}
 	for sibling := range r.operator.liveAt {

@@ -24,7 +24,16 @@ func (s *State) Size() int {
 	return identitySize*s.identities.Len() + armingSize*s.armed.Len() + s.sizeOfSeats()
 }
 
-func (s *State) sizeOfSeats() int { return 260*len(s.relays.values) + 128*len(s.homes.values) }
+func (s *State) sizeOfSeats() int {
+	return 260*len(s.relays.values) + s.sizeOfHome()*len(s.homes.values)
+}
+
+func (s *State) sizeOfHome() int {
+	if s.rules >= Revision5Rules {
+		return 160
+	}
+	return 128
+}
 
 // Snapshot returns the whole state but its settings. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
@@ -49,7 +58,7 @@ func (s *State) saver(identities *table.Rows[identity], armed *table.Rows[arming
 	}
 	head := wire.Append(make([]byte, 0, s.sizeOfSeats()), wire.Func(func(c *wire.Codec) { coder{c, s}.head() }))
 	tail := wire.Marshal(wire.Func(func(c *wire.Codec) { coder{c, s}.tail(&pooled) }))
-	arms := s.rules == PresentRules
+	arms := s.rules >= Revision4Rules
 	return func(w io.Writer) error {
 		err := saveRows(w, head, identities, coder.identity)
 		if err != nil {
@@ -92,7 +101,7 @@ func Restore(set Settings, snapshot []byte) (*State, error) {
 		c.head()
 		readRows(c, &s.identities, coder.identity)
 		c.tail(&pooled)
-		if s.rules == PresentRules {
+		if s.rules >= Revision4Rules {
 			readRows(c, &s.armed, coder.arming)
 		}
 	}
@@ -171,7 +180,7 @@ func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
 		c.U64(&s.restoredAt)
 		codeByPortal(c, s.troubles, func(t *trouble) { c.long(&t.began, &t.lastSilent) })
 	}
-	if s.rules == PresentRules {
+	if s.rules >= Revision4Rules {
 		c.U64(&s.lostUntil)
 		wire.ListOf(codec, &s.gaps, int(s.set.Spent)+1, func(g *gap) {
 			c.U64(&g.from)
@@ -179,13 +188,20 @@ func (c coder) tail(pooled *[MaybeBlocked + 1][]*relay) {
 		})
 		wire.ListOf(codec, &s.prepared, preparedPerWidth*s.set.Width, c.homeRef)
 	}
+	if s.rules >= Revision5Rules {
+		for _, h := range s.homes.values {
+			for way := range h.objections {
+				c.U32(&h.objections[way])
+			}
+		}
+	}
 }
 
 func (c coder) lanes(lanes []lane) {
 	for i := range lanes {
 		wire.ListOf(c.Codec, &lanes[i].open, openPerWidth*c.s.set.Width, c.homeRef)
 		c.bucket(&lanes[i].credit)
-		if c.s.rules == PresentRules {
+		if c.s.rules >= Revision4Rules {
 			wire.ListOf(c.Codec, &lanes[i].trials, triedPerWidth*c.s.set.Width, func(t *trial) {
 				c.U64((*uint64)(&t.home))
 				c.long(&t.began)
@@ -244,7 +260,7 @@ func (c coder) relay(key *Key, p **relay) {
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
 	c.Bool(&r.exposed)
 	c.Bool(&r.maybeBlocked)
-	if c.s.rules == PresentRules {
+	if c.s.rules >= Revision4Rules {
 		c.times(r.sent[:])
 		c.times(r.left[:])
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating"
 )
 
 const (
@@ -52,7 +53,7 @@ func (f *Feed) Silent(s *state.State, id uint16) (silent state.Portals) {
 		switch info := f.portal(p.Key); {
 		case info.silent() && (!starting || slices.Contains(s.SilentTo(id), p.Key)):
 			silent = append(silent, p.Key)
-		case info.strained.Load() && s.Upgraded():
+		case info.strained.Load() && s.Follows(seating.Revision4Rules):
 			silent = append(silent, state.StrainMark(p.Key))
 		}
 	}

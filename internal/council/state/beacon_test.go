@@ -29,7 +29,7 @@ func upTo(n int) (ids []int) {
 }
 
 // newCouncil returns a state that has just been founded, with no key and no nodes.
-func newCouncil(t testing.TB, size int) *table { return councilFor(t, size, record.OldestRevision) }
+func newCouncil(t testing.TB, size int) *table { return councilFor(t, size, record.FoundingRevision) }
 
 // earlierCouncil was founded by a release of revision 3, and still follows the first rules.
 func earlierCouncil(t testing.TB, size int) *table { return councilFor(t, size, 1) }

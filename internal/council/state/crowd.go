@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating"
 )
 
 // People ask about a blocked relay some seconds before they may pay to leave it. Members report how many have, so that their homes
@@ -23,7 +24,7 @@ func (p *People) Code(c *wire.Codec) { c.U32((*uint32)(p)) }
 // That is nil unless the count has risen by an eighth or fallen by a quarter, so a wave costs few reports, and calm none.
 func (s *State) CutOffNews(id uint16, people int) *People {
 	m := s.members[id]
-	if m == nil || !s.Upgraded() {
+	if m == nil || !s.Follows(seating.Revision4Rules) {
 		return nil
 	}
 	people, said := min(people, math.MaxInt32), int(m.CutOff)

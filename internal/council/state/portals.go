@@ -53,7 +53,7 @@ func StrainMark(portal record.Key) record.Key {
 // strainedPortals returns those that a majority of members find strained or do not hear, unless none finds them strained.
 // Relays are drawn within an operator, so it is each operator's portals that must be few: see control.MayAvoid.
 func (s *State) strainedPortals() map[seating.Key]bool {
-	if !s.Upgraded() {
+	if !s.Follows(seating.Revision4Rules) {
 		return nil
 	}
 	roster := s.network.Roster()

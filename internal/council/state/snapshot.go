@@ -17,7 +17,7 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-// format numbers what Save writes once the state is Upgraded, and earlierFormat what it writes until then.
+// format numbers what Save writes under the rules of revision 4 and later, and earlierFormat what it writes until then.
 // Load also reads format 1, which protocol revision 2 wrote.
 const earlierFormat, format = 2, 3
 
@@ -107,7 +107,7 @@ func (s *State) codeRosters(c *wire.Codec, known *record.Network) {
 }
 
 func (s *State) code(c *wire.Codec, known *record.Network) {
-	if c.Reading() || s.Upgraded() {
+	if c.Reading() || s.Follows(seating.Revision4Rules) {
 		c.Format(format)
 	} else {
 		c.Format(earlierFormat)

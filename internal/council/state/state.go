@@ -143,7 +143,7 @@ func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	var wanted []seating.HomeID
 	cutOff := s.cutOff()
 	for i := range raw {
-		if wire.Unmarshal(raw[i], &entries[i]) != nil || entries[i].isNew() && !s.Upgraded() {
+		if wire.Unmarshal(raw[i], &entries[i]) != nil || entries[i].isNew() && !s.Follows(seating.Revision4Rules) {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
 		} else if report := entries[i].MemberReport; report != nil && !reported[report.Member] {
 			if reported[report.Member] = s.applyMemberReport(report); reported[report.Member] {
@@ -277,7 +277,7 @@ func (s *State) digest(effects *Effects) []byte {
 		if rules := s.seating.Rules(); rules != seating.FirstRules {
 			c.Fixed(marks[rules][:])
 		}
-		if s.Upgraded() {
+		if s.Follows(seating.Revision4Rules) {
 			c.U64(new(uint64(s.seating.Armed())))
 			s.bundled.Code(c)
 		}

@@ -90,7 +90,7 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 // tellOfAWave has the members' reports in the ith block count a crowd that keeps growing anew, and now and then find a portal strained.
 func (w *walk) tellOfAWave(block []Entry, i int) {
 	for _, e := range block {
-		if r := e.MemberReport; r != nil && w.Upgraded() {
+		if r := e.MemberReport; r != nil && w.Follows(seating.Revision4Rules) {
 			r.CutOff = new(People(i % 7 * 1000))
 			if i/10%2 == 0 {
 				*r.Silent = append(*r.Silent, StrainMark(keyOf("portal", i/20%3)))

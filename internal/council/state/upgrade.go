@@ -13,8 +13,9 @@ import (
 // earlier program keeps that list as it does any other, so the states stay alike, and takes the mark off its own.
 
 var marks = [seating.PresentRules + 1]record.Key{
-	seating.MendedRules:  record.Key(record.Sum("seating's present rules")),
-	seating.PresentRules: record.Key(record.Sum("the rules of revision 4")),
+	seating.MendedRules:    record.Key(record.Sum("seating's present rules")),
+	seating.Revision4Rules: record.Key(record.Sum("the rules of revision 4")),
+	seating.Revision5Rules: record.Key(record.Sum("the rules of revision 5")),
 }
 
 // absentAfter is the time without a report after which a member is not waited for.
@@ -24,16 +25,22 @@ const absentAfter = time.Hour
 // also have listed absenceMark, to say that they have been deciding blocks without it.
 var absenceMark = record.Key(record.Sum("the members with earlier rules are absent"))
 
-// foundingRules returns those with which a network begins. No program of revision 3 runs under a roster that is closed to it.
+// foundingRules returns those with which a network begins. No member runs under a roster that is closed to its revision.
 func foundingRules(first *record.Roster) seating.Rules {
-	if first.Params.MinRevision >= 4 {
-		return seating.PresentRules
+	switch revision := first.Params.MinRevision; {
+	case revision >= 5:
+		return seating.Revision5Rules
+	case revision == 4:
+		return seating.Revision4Rules
 	}
 	return seating.FirstRules
 }
 
-// Upgraded reports whether the state follows this program's rules. Until it does, Verify and Apply must do as the released programs did.
-func (s *State) Upgraded() bool { return s.seating.Rules() == seating.PresentRules }
+// Follows reports whether these rules, or later ones, are in force. Until they are, Verify and Apply must do as the released programs did.
+func (s *State) Follows(rules seating.Rules) bool { return s.seating.Rules() >= rules }
+
+// Upgraded reports whether the state follows this program's newest rules.
+func (s *State) Upgraded() bool { return s.Follows(seating.PresentRules) }
 
 // An AbsenceWatch is for how long one member has seen blocks decided while only absent members held up the present rules.
 type AbsenceWatch struct {
@@ -96,8 +103,10 @@ func (s *State) dueRules() seating.Rules {
 	}
 	roster := s.network.Roster()
 	watched := len(roster.Members)-len(s.lacking(absenceMark)) >= int(roster.Threshold)
-	if s.shown(marks[seating.PresentRules]) && (watched || len(s.NotUpgraded()) == 0) {
-		return seating.PresentRules
+	for next := max(rules+1, seating.Revision4Rules); next <= seating.PresentRules; next++ { // Earlier ones first, as their own programs decide it.
+		if s.shown(marks[next]) && (watched || len(s.lacking(marks[next])) == 0) {
+			return next
+		}
 	}
 	return rules
 }

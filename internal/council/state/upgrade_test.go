@@ -67,6 +67,7 @@ func TestANewNetworkBeginsUnderThePresentRules(t *testing.T) {
 func TestTheRulesChangeOnlyOnceThatStopsNobody(t *testing.T) {
 	t.Run("from the first", func(t *testing.T) { changeRules(t, earlierCouncil(t, 4), seating.FirstRules) })
 	t.Run("from the mended", func(t *testing.T) { changeRules(t, mendedCouncil(t, 4), seating.MendedRules) })
+	t.Run("from revision 4", func(t *testing.T) { changeRules(t, councilFor(t, 4, 4), seating.Revision4Rules) })
 }
 
 func changeRules(t *testing.T, x *table, from seating.Rules) {
@@ -115,6 +116,29 @@ func TestBlocksOfTheMendedRulesAreReplayedAlike(t *testing.T) {
 		w.mark = func(silent Portals) Portals { return append(silent, record.Key(record.Sum("seating's present rules"))) }
 		if got := w.trace(300).String(); !strings.HasPrefix(got, want) || w.seating.Rules() != seating.MendedRules {
 			t.Errorf("walk %d: the trace is %s", seed, got)
+		}
+	}
+}
+
+// The traces are what commit 259a0610 gives with this test copied into it.
+func TestBlocksOfRevision4AreReplayedAlike(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	origin := walkOrigin(t)
+	for seed, want := range []string{
+		"0be0e48da82d41c6", "7d25b0cdcaadf3d0", "97d981a734ce9a2f", "4465cd3c22ba9e37",
+	} {
+		w := newWalk(origin, uint64(seed))
+		w.mark = func(silent Portals) Portals { return append(silent, record.Key(record.Sum("the rules of revision 4"))) }
+		var sum record.Hash
+		for i := range 300 {
+			hash, block := w.block()
+			w.tellOfAWave(block, i)
+			_, digest := w.Apply(hash, encoded(append(block, w.armAndMove()...)))
+			sum = record.Sum("trace", sum[:], digest, w.seating.Snapshot())
+		}
+		if !strings.HasPrefix(sum.String(), want) || w.seating.Rules() != seating.MendedRules+1 {
+			t.Errorf("walk %d: the trace is %s", seed, sum)
 		}
 	}
 }

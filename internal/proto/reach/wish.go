@@ -50,6 +50,9 @@ func (l Log) Wish(from Home, line Line, now time.Time) (avoid []uint8) {
 	if line.STUN != Steady || after.PunchingKeepsFailing(now) {
 		needs = append(needs, NoPunch)
 	}
+	if lookOf(from.Way) == UDP && (line.NoUDP || line.STUN == Silent) {
+		needs = append(needs, NoUDP)
+	}
 
 	if line.STUN == Silent { // That counts as one failure, and no more, since a border may drop STUN alone.
 		after.failures = append(after.current(now), failure{way: UDP, at: now, ended: true})

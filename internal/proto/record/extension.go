@@ -8,10 +8,13 @@ import (
 
 // Revision numbers the protocol that this program speaks. It rises with each release
 // that adds a field, a kind or a carrier. docs/protocol.md has the rules for adding them.
-const Revision = 4
+const Revision = 5
 
-// OldestRevision is the first that this program's servers serve. A new network's roster says so from the start.
+// OldestRevision is the first that this program's servers serve.
 const OldestRevision = 4
+
+// FoundingRevision is the first that a new network admits, so that its council begins under the newest rules.
+const FoundingRevision = 5
 
 // An Extension holds the fields that later revisions add to a signed record. A program
 // keeps those that it reads, so the signature covers them.

@@ -56,7 +56,7 @@ func DefaultParams(genesis time.Time) Params {
 		Prefix4:        24,
 		Prefix6:        48,
 
-		MinRevision: OldestRevision,
+		MinRevision: FoundingRevision,
 	}
 }
 

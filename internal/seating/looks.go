@@ -1,0 +1,95 @@
+package seating
+
+import (
+	"slices"
+
+	"example.com/hopscotch/internal/proto/reach"
+)
+
+// A line that has lost a look makes any relay with that look worthless. So a voucher that asks to avoid one is not spent on it
+// while another can be had, and the home that it joins remembers, for when it needs a successor.
+
+// NoUDP is no carrier. Among those to avoid, it says that the client's line seems to pass no UDP, whatever became of its relay.
+const NoUDP Carrier = reach.NoUDP
+
+// overUDP are the carriers that need it.
+const overUDP carriers = punched | 1<<reach.UDP | 1<<(reach.UDP|IPv6)
+
+// withoutLostLooks takes the carriers that w avoids out of its reach, so that its voucher waits sooner than buy one.
+// It may be only an address that was lost. So nobody waits unless some relay of another look could yet be given.
+func (s *State) withoutLostLooks(w wish) wish {
+	rest := w.reach &^ w.lost
+	isRefuge := func(r *relay) bool {
+		open := r.state < MaybeBlocked || r.state == Serving && !r.maybeBlocked && len(r.homes) < maxShared
+		return rest.has(r) && open && !s.longSilent(r.Portal) && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
+	}
+	if s.rules >= Revision5Rules && rest != w.reach && (slices.ContainsFunc(s.sample(), isRefuge) || s.reserveHas(isRefuge)) {
+		w.reach, w.narrowed = rest, true
+	}
+	return w
+}
+
+// objections weighs, for each way, how much a home's people have asked to avoid it.
+type objections [8]uint32
+
+// noteObjections is for someone who has joined h. The first that they name is the worst, and to name one says more than
+// StrictLine does. Nothing counts against the carrier that they were given, or a Sybil could choose its successors'.
+func (h *home) noteObjections(avoid []Carrier) {
+	for way := range Carrier(len(h.objections)) {
+		weight := 0
+		if i := slices.Index(avoid, way); i >= 0 {
+			weight = 1 + max(reach.MaxAvoid-i, 0)
+		} else if slices.Contains(avoid, StrictLine) && strictWays[0]&only(way) == 0 {
+			weight = 1
+		}
+		if !inAnyFamily(way).has(h.last()) {
+			h.objections[way] = min(h.objections[way]+uint32(weight), 1<<30)
+		}
+	}
+}
+
+// tolerated returns the carriers against which there is no more than some weight.
+func (o *objections) tolerated(most uint32) carriers {
+	set := anyCarrier
+	for way, weight := range o {
+		if weight > most {
+			set &^= inAnyFamily(Carrier(way))
+		}
+	}
+	return set
+}
+
+// tiers returns ever wider sets of carriers, from those that nobody avoids to all.
+func (o *objections) tiers() (sets []carriers) {
+	weights := append([]uint32{0}, o[:]...)
+	slices.Sort(weights)
+	for _, most := range slices.Compact(weights) {
+		sets = append(sets, o.tolerated(most))
+	}
+	return sets
+}
+
+// freeUnjoined closes an open home that nobody has joined, if its relay could succeed in h, and returns that relay or nil.
+// Otherwise h's people would be given a look that they avoid, and would then pay for this very relay.
+func (s *State) freeUnjoined(h *home, on carriers) *relay {
+	for _, g := range s.lanes {
+		for _, open := range g.open {
+			if r := open.last(); open.joined == 0 && len(r.homes) == 1 && on.has(r) && r.carries(h.users) && !s.silent[r.Portal] {
+				s.closeHome(open)
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// passesOver reports whether h is to have a new relay sooner than r, which stands by with a look that its people avoid more.
+func (s *State) passesOver(h *home, r *relay) bool {
+	tiers := h.objections.tiers()
+	own := slices.IndexFunc(tiers, func(on carriers) bool { return on.has(r) })
+	if own == 0 || !h.standsBy(r) || !s.withinBudgets(h) {
+		return false
+	}
+	better := tiers[own-1] & h.reach()
+	return s.reserveHas(func(other *relay) bool { return better.has(other) && other.carries(h.users) && !s.silent[other.Portal] })
+}

@@ -1,0 +1,177 @@
+package seating
+
+import (
+	"bytes"
+	"testing"
+
+	"example.com/hopscotch/internal/proto/reach"
+)
+
+// lostUDP is the wish of someone who pays to leave a udp relay.
+var lostUDP = []Carrier{reach.UDP, reach.Punched, StrictLine, NoPunch}
+
+// onUDP returns an old network whose relays are all on udp.
+func onUDP(t *testing.T, relays, identities int) *network {
+	return foundOn(t, relays, identities, func(int) Carrier { return reach.UDP })
+}
+
+// add enrols relays on a carrier, and returns the last.
+func (n *network) add(count int, c Carrier) (r Relay) {
+	for range count {
+		r = testRelay(len(n.relays.values) + 1000)
+		r.Carrier = c
+		n.must(n.Enrol(r))
+	}
+	return r
+}
+
+// escaped returns a home on tls, whose people have paid to leave udp.
+func escaped(t *testing.T) (*network, HomeID) {
+	n := onUDP(t, 6, 4)
+	n.add(1, reach.TLSElsewhere)
+	home, _ := n.Redeem(Redemption{Identity: key('v', 0), From: key('i', 0), Avoid: lostUDP})
+	if r, _ := n.relayOf(home); r.Carrier != reach.TLSElsewhere {
+		t.Fatal("the move led to carrier", r.Carrier)
+	}
+	return n, home
+}
+
+// Bug 4050.
+func TestASuccessorHasNoLookThatItsPeoplePaidToLeave(t *testing.T) {
+	for name, prepare := range map[string]func(*network, Relay){
+		"from the reserve": func(*network, Relay) {},
+		"from an open home that nobody has joined": func(n *network, tcp Relay) {
+			n.openHome(0, n.relays.get(tcp.Key))
+		},
+	} {
+		for seed := range 20 {
+			n, home := escaped(t)
+			tcp := n.add(1, reach.TCP)
+			prepare(n, tcp)
+			loaded, err := Restore(n.set, n.Snapshot())
+			if n.must(err); !bytes.Equal(loaded.Snapshot(), n.Snapshot()) {
+				t.Fatal("the state does not come back from its snapshot")
+			}
+			n.State = loaded
+			n.Advance(n.now, key('s', seed))
+			n.kill(home)
+			if r, _ := n.relayOf(home); r.Key != tcp.Key {
+				t.Fatalf("%s: the successor is on carrier %d", name, r.Carrier)
+			}
+		}
+	}
+}
+
+func TestAnAvoidedLookSucceedsOnlyWhileThereIsNoOther(t *testing.T) {
+	n, home := escaped(t)
+	n.kill(home)
+	lastResort := n.kill(home)
+	if lastResort.Carrier != reach.UDP {
+		t.Fatal("with nothing else to give, the successor was on carrier", lastResort.Carrier)
+	}
+	n.pass(8 * testEpoch)
+	n.add(2, reach.TCP)
+	n.kill(home)
+	if r, _ := n.relayOf(home); r.Carrier != reach.TCP {
+		t.Fatal("the home kept to its last resort")
+	}
+
+	n.must(n.Enrol(lastResort.Relay))
+	n.pass(8 * testEpoch)
+	n.kill(home)
+	if r, _ := n.relayOf(home); r.Carrier != reach.TCP {
+		t.Fatal("a standby with the lost look came before a new relay")
+	}
+	n.kill(home)
+	if r, _ := n.relayOf(home); r.Key != lastResort.Key {
+		t.Error("the standby did not serve once there was no other")
+	}
+}
+
+func TestAWishThatWasNotGrantedChoosesNoSuccessor(t *testing.T) {
+	n := onUDP(t, 40, 1000)
+	n.add(2, reach.Web)
+	for i := 0; ; i++ {
+		home, _ := n.Redeem(Redemption{Identity: key('v', i), Avoid: lostUDP})
+		if r, _ := n.relayOf(home); r.Carrier == reach.UDP {
+			if n.kill(home); n.relays.get(n.homes.get(home).last().Key).Carrier != reach.UDP {
+				t.Error("a rare carrier was singled out")
+			}
+			return
+		}
+	}
+}
+
+// Bug 4650: a censor cries wolf in every open home of the other look, and uses up the credit.
+func TestNobodyIsSoldTheLookThatTheyPayToLeave(t *testing.T) {
+	n := foundOn(t, 100, 1500, evenly)
+	n.pass(n.set.Warmup)
+	sold := 0
+	for i := range 1500 {
+		from := key('i', i)
+		if r, _ := n.relayOf(n.homeOf(from)); r.Carrier != reach.UDP {
+			continue
+		}
+		voucher := key('v', i)
+		home, hint := n.Redeem(Redemption{Identity: voucher, From: from, Avoid: []Carrier{reach.UDP}})
+		r, _ := n.relayOf(home)
+		if r.Carrier == reach.UDP || home == 0 && (hint == 0 || n.Spent(voucher)) {
+			t.Fatalf("mover %d got carrier %d, and the hint %v", i, r.Carrier, hint)
+		}
+		if home != 0 {
+			sold++
+			n.Redeem(Redemption{Identity: key('w', i), From: voucher})
+		}
+		if sold > 20 && n.Credit(n.Lane(1, nil)) == 0 {
+			return
+		}
+	}
+	t.Error("the credit never ran out")
+}
+
+func TestNobodyWaitsForALookWhoseRelaysHaveAllBeenLeft(t *testing.T) {
+	n, home := escaped(t)
+	n.Redeem(Redemption{Identity: key('v', 1), From: key('i', 1), Avoid: lostUDP})
+	n.Redeem(Redemption{Identity: key('v', 2), From: key('v', 1)})
+	if r, _ := n.relayOf(home); !n.relays.get(r.Key).maybeBlocked {
+		t.Fatal("nobody has left the only relay of the other look")
+	}
+	if r := n.move(key('i', 2), reach.UDP); r.Carrier != reach.UDP {
+		t.Error("someone whose address may be all that is blocked was sent to a relay that others have left")
+	}
+}
+
+func TestWhoeverHasNoUDPIsNotKeptOnItByADeadRelay(t *testing.T) {
+	n := foundOn(t, 400, 20_000, evenly)
+	for i := range 400 {
+		from := key('i', i)
+		r, alive := n.relayOf(n.homeOf(from))
+		if !alive || r.Carrier != reach.UDP {
+			continue
+		}
+		n.must(n.Gone(r.Key, r.Portal, false))
+		if n.move(from, reach.UDP, reach.Punched, NoUDP).Carrier == reach.UDP {
+			t.Fatal("it was sold udp again")
+		}
+	}
+}
+
+// Bug 4371.
+func TestARelayIsToldOnlyOnceSeveralHaveLeftIt(t *testing.T) {
+	for people, needed := range map[int]int{1: 2, 2: 2, 3: 3, 12: 3} {
+		n := found(t, 1, people)
+		n.add(5, 0)
+		r, _ := n.relayOf(n.homeOf(key('i', 0)))
+		if len(n.membersOf(n.homeOf(key('i', 0)))) != people {
+			t.Fatal("they are not in one home")
+		}
+		for i := range min(people, needed) {
+			n.Changed()
+			n.redeem(key('i', i))
+			status, _ := n.Relay(r.Key)
+			if due := i+1 == needed; status.Left != due || due && n.changed.find(r.Key) == nil {
+				t.Errorf("once %d of %d have left, Left is %v", i+1, people, status.Left)
+			}
+		}
+	}
+}
