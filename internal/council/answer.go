@@ -80,7 +80,7 @@ func (m *server) dispatch(ctx context.Context, from netip.AddrPort, req *message
 	case message.KindPass:
 		return m.clients.SignPass(ctx, req)
 	case message.KindRevocations:
-		return m.portals.Revocations(req)
+		return m.portals.Revocations(ctx, req)
 	case message.KindRevoked:
 		return m.portals.AllRevoked(ctx, from, req)
 	case message.KindPrivate:

@@ -271,3 +271,19 @@ func TestAHeldQuestionIsAnsweredAtItsNewsOrItsTime(t *testing.T) {
 		}
 	})
 }
+
+// Bug 4004: a restore has only what the witnesses have saved.
+func TestNoTicketIsGivenUntilTheWitnessesHaveItsArming(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w, _ := readyToMove(t, 1)
+		m, saving := w.members[0], w.vault.Load()
+		w.ticketFrom(m, 0)
+		w.takeNoDeposits()
+		if reply, answered := w.answersWithin(20*time.Second, m, w.ticketRequest(1)); answered {
+			t.Errorf("it is answered, with status %v", reply.Status)
+		}
+		w.vault.Store(saving)
+		w.ticketFrom(m, 1)
+	})
+}

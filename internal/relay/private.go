@@ -82,14 +82,18 @@ func (in *instance) watchSecret(ctx context.Context) {
 }
 
 // compareRevocations tells the council which links were revoked, and asks whether the one in use was, until
-// it has an answer. A private relay must outlast the council, so unless it was, compared is signalled after the first try.
+// it has an answer, and again after each restore, which may have lost some. A private relay must outlast the council, so unless it was, compared is signalled after the first try.
 func (in *instance) compareRevocations(ctx context.Context, compared chan<- struct{}) {
 	own := message.RevocationOf(in.secret)
+	var era record.Hash // in which it began to tell them
 	for retry, sent := new(backoff), 0; in.Revoked != nil && ctx.Err() == nil; {
 		told, u := in.told.Next(), in.current.Load()
 		if in.lastStatus.Load() == nil || u.Silence() >= uplink.Quiet {
 			host.Await(ctx, time.Second, told, nil)
 			continue
+		}
+		if sent == 0 {
+			era = in.era()
 		}
 		batches := revocationBatches(in.Revoked())
 		q := &message.Revocations{Relay: in.Signer.Key(), Revoked: batches[min(sent, len(batches)-1)], Ask: message.RevocationName(own)}
@@ -100,9 +104,9 @@ func (in *instance) compareRevocations(ctx context.Context, compared chan<- stru
 		} else if found != own {
 			host.Wake(compared)
 			if sent++; sent >= len(batches) {
-				break
-			}
-			if sent%2 == 1 { // Requests for seats share its allowance.
+				sent = 0
+				in.awaitRestore(ctx, era)
+			} else if sent%2 == 1 { // Requests for seats share its allowance.
 				host.Sleep(ctx, 30*time.Second)
 			}
 		} else {
@@ -114,6 +118,16 @@ func (in *instance) compareRevocations(ctx context.Context, compared chan<- stru
 		}
 	}
 	host.Wake(compared)
+}
+
+func (in *instance) era() record.Hash {
+	network, _ := in.addRosters(nil)
+	return network.EraID()
+}
+
+func (in *instance) awaitRestore(ctx context.Context, since record.Hash) {
+	for in.era() == since && host.Sleep(ctx, 10*time.Second) {
+	}
 }
 
 // revocationBatches puts the newest first, since only they may be news. It repeats them

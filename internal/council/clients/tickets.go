@@ -39,6 +39,9 @@ func (d *Desk) Ticket(ctx context.Context, req *message.RawRequest) message.Repl
 	} else if err != nil {
 		return d.Failed(err)
 	}
+	if !d.Witnesses.AwaitState(ctx) { // The ticket says that the arming lasts.
+		return d.Failed(ErrUnsaved)
+	}
 	sealed, err := new(d.issuer.Issue(q.Arming.From, spare)).Seal(d.Network.ID(), q.ReplyKey)
 	if err != nil {
 		return d.Failed(errReplyKey)

@@ -1,6 +1,7 @@
 package portals
 
 import (
+	"context"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
@@ -39,7 +40,7 @@ func (f *Feed) Private(req *message.RawRequest) message.Reply {
 }
 
 // Revocations keeps those of a private relay, and tells it whether its present link is among any.
-func (f *Feed) Revocations(req *message.RawRequest) message.Reply {
+func (f *Feed) Revocations(ctx context.Context, req *message.RawRequest) message.Reply {
 	var q message.Revocations
 	portal, err := f.fromPortal(req, &q)
 	if err != nil {
@@ -53,8 +54,14 @@ func (f *Feed) Revocations(req *message.RawRequest) message.Reply {
 		f.Log.Warn("cannot keep private relays' revocations", "err", err)
 		return message.Later(time.Second, "the council cannot keep them now")
 	}
-	if compared, _ := f.compared.Load(portal.Operator); found == (record.Hash{}) && compared != f.Network.EraID() {
+	if found != (record.Hash{}) {
+		return message.Answer(&found)
+	}
+	if compared, _ := f.compared.Load(portal.Operator); compared != f.Network.EraID() {
 		return message.Later(time.Second, "this member has yet to hear the others' revocations")
+	}
+	if !f.logRevoked(ctx, portal.Operator, q.Revoked) {
+		return message.Later(time.Second, "the council has yet to save them")
 	}
 	return message.Answer(&found)
 }

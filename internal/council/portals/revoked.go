@@ -16,8 +16,8 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Private relays' revocations are not in the ledger, so a member that is new, or whose disk is old or
-// empty, gets them from the others. It says of no link that it is unrevoked until it has.
+// The ledger has only the latest of private relays' revocations, so a member that is new, or whose disk is old or
+// empty, gets them from the others too. It says of no link that it is unrevoked until it has.
 
 const (
 	compareEvery = time.Minute
@@ -53,7 +53,9 @@ func (f *Feed) FollowRevocations(ctx context.Context) {
 // compareRevocations adds those that enough members have to include an honest one, or a hostile one could
 // use up all the room. It fails unless those that it hears, with this one, are a threshold.
 func (f *Feed) compareRevocations(ctx context.Context, roster *record.Roster, operator record.Key) error {
-	if err := f.revoked.AddRestored(); err != nil {
+	var recent []record.Hash
+	f.View(func(s *state.State) { recent = s.RecentlyRevoked(operator) })
+	if err := errors.Join(f.revoked.AddRestored(), f.revoked.Add(operator, recent)); err != nil {
 		return err
 	}
 	own, err := f.revoked.All(operator)
@@ -92,6 +94,28 @@ func (f *Feed) compareRevocations(ctx context.Context, roster *record.Roster, op
 		return errTooFewLists
 	}
 	return f.revoked.Add(operator, vouched)
+}
+
+// logRevoked reports whether this member's word for some revocations is in blocks that the witnesses have saved.
+func (f *Feed) logRevoked(ctx context.Context, operator record.Key, revoked []record.Hash) bool {
+	if len(revoked) == 0 {
+		return true
+	}
+	id, ready := f.ID()
+	if !ready {
+		return false
+	}
+	report := &state.RevokedReport{Member: id, Operator: operator}
+	f.View(func(s *state.State) { report.Revoked = s.Unreported(id, operator, revoked) })
+	ctx, cancel := context.WithTimeout(ctx, message.MaxDeadline)
+	defer cancel()
+	if len(report.Revoked) > 0 {
+		report.Sign(f.Agreed().EraID(), f.Signer)
+		if outcome, err := f.Decide(ctx, &state.Entry{Revoked: report}); err != nil || outcome.Refused {
+			return false
+		}
+	}
+	return f.Witnesses.AwaitState(ctx)
 }
 
 // AllRevoked gives another member all of an operator's revocations.

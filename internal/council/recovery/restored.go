@@ -14,7 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// Revocations are not in the ledger, so a backup's reach each member at the very end of the origin
+// The ledger has only the latest revocations, so a backup's reach each member at the very end of the origin
 // file, before their length and revokedMark. They need no proof: only a link's owner can make its revocation.
 const (
 	revokedMark  = "hopscotch revocations"

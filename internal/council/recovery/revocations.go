@@ -24,7 +24,7 @@ const (
 	ampleRevocations = 1 << 16
 )
 
-// Revocations is a member's record of the links that private relays have revoked. It is not in the ledger. It is safe for concurrent use.
+// Revocations is a member's record of the links that private relays have revoked. The ledger has only the latest. It is safe for concurrent use.
 type Revocations struct {
 	dir   string
 	mu    sync.Mutex

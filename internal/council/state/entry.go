@@ -20,6 +20,7 @@ type Entry struct {
 	PassRequest  *pass.Request // only of an identity that needs its sign: see seating.State.NeedsSign
 	Arming       *message.Arming
 	Bundle       []message.ShortMove
+	Revoked      *RevokedReport
 }
 
 // MaxBundle is the most moves in one entry.
@@ -32,6 +33,7 @@ const (
 	holdsArming
 	holdsBundle
 	holdsLaterReport
+	holdsRevoked
 )
 
 func (e *Entry) holds() uint8 {
@@ -44,6 +46,8 @@ func (e *Entry) holds() uint8 {
 		return holdsArming
 	case e.Bundle != nil:
 		return holdsBundle
+	case e.Revoked != nil:
+		return holdsRevoked
 	}
 	return holdsOther
 }
@@ -54,7 +58,7 @@ func (e *Entry) isNew() bool { return e.holds() > holdsReport }
 func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
 	holds := e.holds()
-	wire.Enum(c, &holds, holdsLaterReport)
+	wire.Enum(c, &holds, holdsRevoked)
 	switch holds {
 	case holdsReport:
 		codeField(c, &e.MemberReport)
@@ -67,6 +71,9 @@ func (e *Entry) Code(c *wire.Codec) {
 		return
 	case holdsArming:
 		codeField(c, &e.Arming)
+		return
+	case holdsRevoked:
+		codeField(c, &e.Revoked)
 		return
 	case holdsBundle:
 		wire.List(c, &e.Bundle, MaxBundle)
@@ -129,6 +136,8 @@ func Verify(n *record.Network, raw []byte) error {
 			}
 		}
 		return nil
+	case e.Revoked != nil:
+		return e.Revoked.verify(n)
 	case e.PassRequest != nil:
 		return e.PassRequest.Verify(n.ID())
 	case e.Pledge != nil: // whether its signer is in the amendment depends on the state, so Apply checks that

@@ -17,9 +17,8 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-// format numbers what Save writes under the rules of revision 4 and later, and earlierFormat what it writes until then.
-// Load also reads format 1, which protocol revision 2 wrote.
-const earlierFormat, format = 2, 3
+// Save writes the format of the revision whose rules are in force. Load also reads format 1, which revision 2 wrote.
+const formatOf3, formatOf4, formatOf5 = 2, 3, 4
 
 // Save writes the state: a u64 length, all but the seating, and the seating.
 // Equal states give equal bytes.
@@ -107,10 +106,13 @@ func (s *State) codeRosters(c *wire.Codec, known *record.Network) {
 }
 
 func (s *State) code(c *wire.Codec, known *record.Network) {
-	if c.Reading() || s.Follows(seating.Revision4Rules) {
-		c.Format(format)
-	} else {
-		c.Format(earlierFormat)
+	switch {
+	case c.Reading(), s.Follows(seating.Revision5Rules):
+		c.Format(formatOf5)
+	case s.Follows(seating.Revision4Rules):
+		c.Format(formatOf4)
+	default:
+		c.Format(formatOf3)
 	}
 	s.codeRosters(c, known)
 	c.U64(&s.height)
@@ -127,10 +129,16 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	codeMap(c, s.nodes, compareBytes, codeKey)
 	codeMap(c, s.directories, cmp.Compare[uint32], c.U32)
 	codeMap(c, s.relays, compareBytes, codeKey)
-	if !c.Before(format) {
+	if !c.Before(formatOf4) {
 		s.bundled.Code(c)
 		for _, id := range slices.Sorted(maps.Keys(s.members)) {
 			s.members[id].CutOff.Code(c)
+		}
+	}
+	if !c.Before(formatOf5) {
+		codeMap(c, s.revoked, compareBytes, codeKey)
+		for _, id := range slices.Sorted(maps.Keys(s.members)) {
+			s.members[id].Unconfirmed.Code(c)
 		}
 	}
 	if c.More() {

@@ -37,6 +37,7 @@ type State struct {
 	keys        [keyCount]sharedkey.Key
 	directories map[uint32]*directory
 	relays      map[record.Key]*relay
+	revoked     map[record.Key]*latest // by operator
 	seating     *seating.State
 	// bundled sums up what all bundles have done. It is kept because they are applied after their own block's digest.
 	bundled record.Hash
@@ -57,6 +58,8 @@ type member struct {
 	Candidates []record.Hash // nodes that it has attested in this epoch, and that are not yet admitted
 	Silent     Portals       // that it does not hear
 	CutOff     People
+	// Unconfirmed has the revocations that it has reported, and too few others: see revokedAt.
+	Unconfirmed latest
 }
 
 // New returns the state in which a network begins.
@@ -70,7 +73,7 @@ func New(first record.Roster) (*State, error) {
 	}
 	return &State{
 		network: network, now: time.UnixMilli(0),
-		members: map[uint16]*member{}, nodes: map[record.Key]*node{},
+		members: map[uint16]*member{}, nodes: map[record.Key]*node{}, revoked: map[record.Key]*latest{},
 		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: tally{}, widePrefixes: tally{},
 		seating: seating.NewUnder(foundingRules(&first), Settings(first.Params), seatingGenesis),
 	}, nil
@@ -157,6 +160,8 @@ func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		homeless := e.HomeRequest != nil && !s.hasHome(e.HomeRequest.Identity)
 		switch {
 		case e.MemberReport != nil, e.Pledge != nil, effects.Outcomes[i].Refused:
+		case e.Revoked != nil:
+			effects.Outcomes[i] = s.applyRevoked(e.Revoked)
 		case e.PassRequest != nil:
 			effects.Outcomes[i] = s.applyPassRequest(e.PassRequest)
 		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):
