@@ -239,7 +239,8 @@ Read these first.
 - [2322](2322-a-route-that-is-not-in-use.md) A change to a route that is not in use dropped a lifeline, and put off a move.
 - [2320](2320-few-connections-to-the-origin.md) A CDN allows few connections: the lifeline finds the ceiling by itself.
 - [2321](2321-a-cdns-other-limits.md) Small bodies, refusals, `Retry-After`, idle connections, clients' addresses and `/healthz`.
-- [2652](2652-a-gateways-cost.md) A gateway serves HTTP/2 itself, and lets a wave wait its turn.
+- [2652](2652-a-gateways-cost.md) A gateway serves HTTP/2 itself, and lets a wave wait its turn. *Partly superseded by [4562](4562-back-to-net-http.md)*.
+- [4562](4562-back-to-net-http.md) Back to package http for HTTP/2, what it keeps that no handler sees, and the cost.
 - [3280](3280-late-gateways-were-asked-twice.md) Late gateways were asked twice: one allowance of 2 s, and why lookups have none.
 - [3370](3370-few-connections-to-a-gateway.md) A gateway parks requests to free a CDN's connections, and a front's `Retry-After` is tested (bugs 2429 and 2431).
 - [3372](3372-borders-and-cdns-checked-again.md) The cases of borders and CDNs, run again, and what is still not so.

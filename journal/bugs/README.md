@@ -697,3 +697,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3461](3461-starved-phones-drain-late.md) Starved phones miss their trial's time for a relay (open).
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
 - [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
+- [4005](4005-a-restore-forgot-revocations.md) A whole restore forgot revocations, and armings (4004).
+- [4152](4152-a-mark-in-the-reserve.md) A byte-order mark in `reserve` brought a blocked front back.
+- [4250](4250-long-headers-ended-a-shared-connection.md) One visitor's long header ended a connection that others share.
+- [4251](4251-a-missing-part-counted-as-overload.md) A missing part counted as overload, which stopped updates.
+- [4254](4254-the-tunnel-knew-only-the-rosters-front.md) After a change of fronts, connected clients showed the gateway their addresses.
+- [4255](4255-late-handshakes-froze-a-client.md) Late handshakes froze a client for good.
+- [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
+- [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
