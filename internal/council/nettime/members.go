@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -43,14 +44,28 @@ func (n Note) keptOrWall() time.Time {
 	return n.Wall
 }
 
-func (n Note) confirmedWall() time.Time { return n.ifConfirmed().wall() }
-func (n Note) confirmedDate() time.Time { return n.ifConfirmed().date() }
-
-func (n Note) ifConfirmed() Note {
+func (n Note) confirmedWall() time.Time {
 	if n.Confirmed {
-		return n
+		return n.Wall
 	}
-	return Note{}
+	return time.Time{}
+}
+
+// confirmedDate is for a wall clock that has stepped forward. Its operator vouches for that alone, and the lead may
+// only be what was mended. So the lead takes the time no further than a pause would need to: until every lease has ended.
+func (n Note) confirmedDate(p record.Params) time.Time {
+	if !n.Confirmed {
+		return time.Time{}
+	}
+	if limit := later(n.Wall, leasesEnd(n.Time, p)); n.date().After(limit) {
+		return limit
+	}
+	return n.date()
+}
+
+// leasesEnd returns a time at which every lease that ran at another has ended.
+func leasesEnd(running time.Time, p record.Params) time.Time {
+	return running.Add(p.Lease + 2*p.Slack())
 }
 
 // Heard is another member's Note, which it made between two of this member's steady readings.

@@ -161,7 +161,8 @@ func (c *Clock) start(in Input, council council) State {
 		c.portals.firstDue = in.Steady // A new network has lost no time.
 		return c.begin(in, date)
 	}
-	if date.Before(last.Add(-slack)) {
+	behind := date.Before(last.Add(-slack))
+	if behind {
 		// The time may have been ahead of them. The lead was measured from its own, which may be slower than the others'.
 		date = later(date, in.Wall.Add(c.wall.lead))
 	}
@@ -178,8 +179,8 @@ func (c *Clock) start(in Input, council council) State {
 		return c.begin(in, date)
 	case !council.agreed(Note.confirmedWall, in.Roster.Majority()).Known():
 		return c.hold(last, date)
-	case away < 0: // Nothing says how long it was away, so every lease must count as ended.
-		return c.begin(in, last.Add(in.Roster.Params.Lease+2*slack))
+	case behind: // Nobody vouches for the lead, so nothing says how long it was away. Every lease must count as ended.
+		return c.begin(in, leasesEnd(last, in.Roster.Params))
 	}
 	return c.begin(in, date)
 }
@@ -282,7 +283,7 @@ func (c *Clock) followWalls(in Input, council council) State {
 	case !heard || !large:
 		return Doubting
 	default:
-		confirmed := council.reached(Note.confirmedDate, majority)
+		confirmed := council.reached(func(n Note) time.Time { return n.confirmedDate(in.Roster.Params) }, majority)
 		if confirmed.Sub(c.now) <= least {
 			return c.hold(c.now, c.now.Add(step))
 		}

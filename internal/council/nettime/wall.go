@@ -33,9 +33,9 @@ func (w *wall) watch(r timebound.Reading, now time.Time, slack time.Duration) {
 	switch lead := now.Sub(r.Wall); {
 	case lead <= slack: // It has been mended, or is ahead.
 		w.lead = 0
-	case w.lead-lead <= slack:
+	case w.lead-lead <= slack, lead <= min(w.lead/2, MaxStep): // It has not stepped forward, or has been mended roughly, as by hand.
 		w.lead = lead
-	} // Otherwise it has stepped forward and is still behind. The old lead stands, to show that step.
+	} // Otherwise it has stepped forward and is still well behind. The old lead stands, to show that step.
 }
 
 // measure takes the lead anew, once the time has stepped.
