@@ -13,4 +13,8 @@ That epoch counts for at most a full grant's life beyond the backup's. Without t
 
 **Open.** The third, which lies beyond that bound. It needs a backup over three days old, no logs, a member that lies about the time, and the backup's relay alive again. And a backup from before revision 4 is restored by its own rules, which have all three.
 
+**Fix, for the third, under revision 5's rules.** A restore that loses blocks forgets the members' clocks. The time then stays at the backup's until a threshold have reported, and goes in one step to the middle of those, which lies between two honest ones. So no epoch in between renews anything. It costs one saved flag, and the first step waits for a threshold and not a majority, which blocks need anyway. `TestALiarCannotLeadARestoredTimeUpInSteps` fails without it; it was not shown on real processes.
+
+A backup under earlier rules must still be restored as its own release would, so the bug stays open for those, with 4367. To end that, the restore's roster would have to name the rules under which its era begins.
+
 **Tests.** `TestNorIfTheRestoredCouncilsTimeComesUpInSteps`, `TestARestoreRenewsNoStandbysSeatThatMayHaveBeenGivenAgain` and, marked, `TestAnOldBackupRenewsNoSeatThoughTimeComesUpInSteps`.

@@ -10,7 +10,7 @@ The trial `overload-short-phones` failed at d18abeba, in its first run in the ti
 
 No promise was violated, and nobody paid by mistake. The throttle lasts until 44 s after the wave, so half of them had a relay only once it had ended.
 
-**The likely cause** is the fix of [2963](3220-dials-that-never-left.md), by which a dial is evidence only once it has left. A starved phone then decides later, by about twice its dials' wait for a processor, and goes on dialling meanwhile.
-That fix prevents wasted vouchers, so it stays. The trial was not run with it before it was merged. Its terms are unchanged and excuse nothing. Its failed verdict in the timed suite names this bug.
+**Our first guess, which was wrong,** was the fix of [2963](3220-dials-that-never-left.md), by which a dial is evidence only once it has left. A starved phone then decides later, by about twice its dials' wait for a processor, and goes on dialling meanwhile.
+Twelve runs on quiet cores then refuted that: p99 was 28 to 39 s before that fix, 27 to 42 with it, and 26 to 32 at d18abeba. So the cause is unknown. The trial's terms are unchanged and excuse nothing. Its failed verdict in the timed suite names this bug.
 
 **Next.** A phone whose last dial has not left need not begin another.

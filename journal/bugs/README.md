@@ -706,3 +706,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
 - [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
 - [4700](4700-a-mended-clock-moved-the-time.md) A slow clock that was mended by hand put the network's time ahead by its whole error.
+- [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.

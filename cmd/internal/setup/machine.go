@@ -104,8 +104,12 @@ func (m *machine) describe(ctx context.Context) (founding.Descriptor, error) {
 		fallthrough
 	case "gateway":
 		give("url", m.URL)
-		give("front", m.Ways()[0].Front)
-		give("addr", m.Ways()[0].Addr)
+		first := m.Ways()[0]
+		if first.URL != m.URL { // It has taken the place of the URL's own domain.
+			first.Front = ""
+		}
+		give("front", first.Front)
+		give("addr", first.Addr)
 		give("zone", m.Zone)
 		give("pin", fmt.Sprint(m.Fronts == nil))
 	}

@@ -101,10 +101,38 @@ func (s *State) BeginEra(first *record.Roster) error {
 		eras := slices.CompactFunc(s.network.Rosters(0), func(a, b record.Roster) bool { return a.Era == b.Era })
 		declared := first.Params.EpochAt(time.Unix(int64(first.Era), 0))
 		s.seating.Restored(uint32(len(eras)-1), uint64(s.reached(declared)))
+		s.forgetClocks()
 	}
 	s.Key().Abandon()
 	s.TagKey().Abandon()
 	return nil
+}
+
+// unreported stands for a member's clock until it has reported in this era.
+var unreported = time.UnixMilli(0)
+
+// forgetClocks keeps the time at the backup's until resume.
+func (s *State) forgetClocks() {
+	if !s.Follows(seating.Revision5Rules) {
+		return
+	}
+	s.resuming = true
+	for _, m := range s.members {
+		m.Clock = unreported
+	}
+}
+
+// resume takes the members' clocks in order, and brings the time to the present in one step. A liar could otherwise lead it there
+// epoch by epoch, and each would renew seats that the lost history has given again. Of a threshold, the middle one is as good as honest.
+func (s *State) resume(clocks []time.Time) {
+	roster := s.network.Roster()
+	if i := len(clocks) - int(roster.Threshold); i < 0 || !clocks[i].After(unreported) {
+		return
+	}
+	s.resuming = false
+	if present := clocks[len(clocks)-roster.HonestAmong()]; present.After(s.now) {
+		s.now = present
+	}
 }
 
 // A Seat names one relay's seat in one home.

@@ -169,3 +169,25 @@ func TestAnEarlyDateVoidsNoRecalledDirectory(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2250: each epoch that the time passes through renews seats, which the lost history may have given again.
+func TestALiarCannotLeadARestoredTimeUpInSteps(t *testing.T) {
+	for _, lie := range []uint32{1, 3, 1000} {
+		lost, x := rewound(t, false)
+		x.beginEra(lost)
+		backup := x.Now()
+		for _, id := range []int{1, 4, 2, 4, 3, 4} {
+			x.say(func(r *MemberReport) {
+				if id == 4 {
+					r.Time = x.network.Params().Start(lie)
+				}
+			}, id)
+			if x = x.copied(); !x.Now().Equal(backup) && !x.Now().Equal(x.time) {
+				t.Fatalf("after a lie about epoch %d, it is in epoch %d", lie, x.Epoch())
+			}
+		}
+		if !x.Now().Equal(x.time) {
+			t.Errorf("after a lie about epoch %d, it has not come up to the present", lie)
+		}
+	}
+}

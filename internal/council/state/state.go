@@ -27,6 +27,8 @@ type State struct {
 	network *record.Network
 	height  uint64
 	now     time.Time
+	// resuming is set from a restore that has lost blocks until the time has come up to the present: see resume.
+	resuming bool
 	// secret is where home secrets and seating's draws come from. It is zero
 	// until a threshold of members have each put something in.
 	secret      record.Seed
@@ -246,7 +248,9 @@ func (s *State) advance(block record.Hash) {
 	}
 	before := s.Epoch()
 	slices.SortFunc(clocks, time.Time.Compare)
-	if i := len(clocks) - roster.Majority(); i >= 0 && clocks[i].After(s.now) {
+	if s.resuming {
+		s.resume(clocks)
+	} else if i := len(clocks) - roster.Majority(); i >= 0 && clocks[i].After(s.now) {
 		s.now = clocks[i]
 	}
 	if !s.Founded() {

@@ -108,7 +108,7 @@ func Parse(text []byte) (*Inventory, error) {
 		servers := top.table(role)
 		for _, name := range servers.keys() {
 			if t := servers.table(name); t.values != nil {
-				inv.add(t, readServer(t, role, name))
+				inv.add(t, readServer(t, role, name, inv.Link != nil))
 			}
 		}
 	}
@@ -131,7 +131,7 @@ func (inv *Inventory) readSettings(t *table) {
 	t.close()
 }
 
-func readServer(t *table, role, name string) *Server {
+func readServer(t *table, role, name string, running bool) *Server {
 	s := &Server{Name: name, Role: role, line: t.line}
 	if !serverName.MatchString(name) {
 		t.refuse("", "a server's name may have only letters, digits and hyphens")
@@ -148,7 +148,7 @@ func readServer(t *table, role, name string) *Server {
 	t.require("address", `"192.0.2.1"`)
 	t.text("address", s.setAddress)
 	if role == "gateway" || role == "lifeline" {
-		s.readFronts(t)
+		s.readFronts(t, running && role == "gateway")
 	}
 	for _, secret := range []string{"ingress", "egress"} {
 		if t.has(secret) {
@@ -172,7 +172,8 @@ func (s *Server) setAddress(text string) error {
 	return nil
 }
 
-func (s *Server) readFronts(t *table) {
+// readFronts lets a gateway that signs its own fronts begin them with another domain of its own, once the first is blocked.
+func (s *Server) readFronts(t *table, signs bool) {
 	t.require("url", `"https://gateway.example.org/"`)
 	t.text("url", func(text string) error {
 		if (record.Gateway{URL: text}).Validate() != nil || len(text) > record.MaxName {
@@ -189,7 +190,7 @@ func (s *Server) readFronts(t *table) {
 			return nil
 		case err != nil:
 			return err
-		case len(s.Fronts) == 0 && front.URL != s.URL:
+		case len(s.Fronts) == 0 && front.URL != s.URL && (!signs || front.URL != text):
 			return errors.New("the first front must lead to the url")
 		case len(s.Fronts) == most:
 			return fmt.Errorf("a %s has %d at most", s.Role, most)
@@ -315,7 +316,7 @@ func (s *Server) servesWebAt(o *Server) bool {
 	return s.URL != "" && (s.web() == o.Address.String() || o.URL != "" && o.Fronts == nil && s.web() == o.web())
 }
 
-// Ways returns the fronts of a gateway or lifeline, or if it has none its URL alone. The roster lists the first.
+// Ways returns the fronts of a gateway or lifeline, or if it has none its URL alone. The roster lists the first, if that leads to the URL.
 func (s *Server) Ways() (ways []record.Gateway) {
 	for _, text := range s.Fronts {
 		front, _ := founding.ParseFront(text, record.Gateway{URL: s.URL}) // Parse has checked it.

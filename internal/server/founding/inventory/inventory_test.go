@@ -176,3 +176,22 @@ func FuzzInventory(f *testing.F) {
 		}
 	})
 }
+
+// Bug 4160.
+func TestOnlyARunningGatewayMayLeaveItsFirstDomainOut(t *testing.T) {
+	link := "link = \"" + record.Link{Network: record.Hash{1}, Gateways: []record.Gateway{{URL: "https://one.abroad/"}}}.String() + "\"\n"
+	for _, c := range []struct {
+		top, role, front string
+		refused          bool
+	}{
+		{link, "gateway", "https://two.abroad/", false},
+		{link, "gateway", "shop.abroad=https://two.abroad/", true},
+		{link, "lifeline", "https://two.abroad/", true},
+		{"founded = 2030-01-31\n", "gateway", "https://two.abroad/", true},
+	} {
+		_, err := Parse(fmt.Appendf(nil, "%s[%s.a]\nparty = \"ann\"\naddress = \"192.0.2.1\"\nurl = \"https://one.abroad/\"\nfronts = [%q]\n", c.top, c.role, c.front))
+		if refused := err != nil && strings.Contains(err.Error(), "must lead to the url"); refused != c.refused || !refused && err != nil {
+			t.Errorf("a %s with %s, under %.7s: %v", c.role, c.front, c.top, err)
+		}
+	}
+}
