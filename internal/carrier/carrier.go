@@ -132,6 +132,9 @@ type ListenConfig struct {
 	// certainly ended, or the zero time while none is known. See [ReplayFilter].
 	NotBefore func() time.Time
 
+	// Premature, if not nil, outlasts the listener.
+	Premature Premature
+
 	// Meter, if not nil, is called for each flight that is admitted. The listener then
 	// pays for every packet that it sends to that peer, from its answer on.
 	Meter func(peer net.Addr) Pay

@@ -89,7 +89,7 @@ func (d Dialer) Timestamp(seen time.Time) time.Time {
 	n := max(d.Attempt-1, 0)
 	if d.Span != nil {
 		if span := d.Span(); span.Known() {
-			return certainTimestamps(span, seen)[n%Timestamps]
+			return timestampIn(span, seen, n)
 		}
 	}
 	now := d.Now()
@@ -126,15 +126,18 @@ func search(now, seen time.Time, n int) time.Time {
 	}
 }
 
-// certainTimestamps returns the timestamps of a dialer that has been told the time. The first
-// is the latest time that has certainly passed.
-func certainTimestamps(span timebound.Span, seen time.Time) []time.Time {
+// timestampIn returns the nth timestamp of a dialer that has been told the time. The first
+// is the latest time that has certainly passed, and the third is for a listener whose own clock is wrong.
+func timestampIn(span timebound.Span, seen time.Time, n int) time.Time {
 	latest := span.Earliest
 	if seen.After(latest) && !span.Before(seen) {
 		latest = seen
 	}
-	// The last is for a listener whose own clock is wrong.
-	return []time.Time{latest, latest, seen}
+	// A machine that has slept unawares knows the time only by the span's far end, and the listener may have restarted meanwhile.
+	if woken := span.Latest.Add(-backdating); n > Timestamps && n%Timestamps == 1 && woken.After(latest) {
+		return woken
+	}
+	return []time.Time{latest, latest, seen}[n%Timestamps]
 }
 
 // guesses returns guesses at a time since the listener started, likeliest first.

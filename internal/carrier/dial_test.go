@@ -106,3 +106,21 @@ func TestALostDateFindsAJustRestartedListenerPromptly(t *testing.T) {
 		}
 	})
 }
+
+// Bug 4732.
+func TestADialerThatHasSleptUnawaresFindsARestartedListener(t *testing.T) {
+	for _, slept := range []time.Duration{5 * time.Minute, time.Hour, 30 * 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			filter := newFilter(time.Now)
+			time.Sleep(2 * time.Minute)
+			d := Dialer{Span: func() timebound.Span {
+				return timebound.Span{Earliest: time.Now().Add(-slept), Latest: time.Now().Add(time.Second)}
+			}}
+			for d.Attempt = 1; !filter.Admit(NewFlightID(), d.Timestamp(time.Now().Add(-2*slept))); d.Attempt++ {
+				if d.Attempt == 2*Timestamps {
+					t.Fatalf("after %v it is not reached", slept)
+				}
+			}
+		})
+	}
+}

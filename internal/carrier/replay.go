@@ -24,6 +24,13 @@ func NewFlightID() (id FlightID) {
 	return id
 }
 
+// Premature keeps the flights that were ignored because they were dated ahead. A later run would admit their replays once that date had come.
+// Its methods must not wait.
+type Premature interface {
+	All() []FlightID
+	Add(FlightID)
+}
+
 // A ReplayFilter ensures that no first flight is answered twice, even by a listener
 // that restarts with an empty disk. Otherwise a censor could replay a flight that it
 // had recorded, and know a relay by its answer.
@@ -42,6 +49,7 @@ type ReplayFilter struct {
 	now       func() time.Time
 	leeway    time.Duration
 	notBefore func() time.Time
+	premature Premature
 	started   time.Time // only its monotonic reading is used
 
 	mu        sync.Mutex
@@ -60,10 +68,16 @@ const never = math.MinInt64
 
 // NewReplayFilter returns the filter for a listener that has just bound its address.
 func (cfg ListenConfig) NewReplayFilter() *ReplayFilter {
-	return &ReplayFilter{
-		now: cfg.Now, leeway: cfg.Leeway, notBefore: cfg.NotBefore,
+	f := &ReplayFilter{
+		now: cfg.Now, leeway: cfg.Leeway, notBefore: cfg.NotBefore, premature: cfg.Premature,
 		started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never,
 	}
+	if f.premature != nil {
+		for _, id := range f.premature.All() {
+			f.remember(seenFlight{id, never})
+		}
+	}
+	return f
 }
 
 // Admit reports whether an authentic flight may be answered.
@@ -86,6 +100,9 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 	if !inThisRun || timestamp.UnixNano() <= f.forgotten {
 		// Remember it anyway: a timestamp that is in the future now would be admitted later.
 		f.remember(seenFlight{id, never})
+		if f.premature != nil && timestamp.After(now) {
+			f.premature.Add(id)
+		}
 		return false
 	}
 	f.remember(seenFlight{id, timestamp.UnixNano()})

@@ -70,16 +70,34 @@ func (r *relay) saveClock() bool {
 
 // recallTime goes on from the last process's time, if that can be had. It is better than a portal's guess.
 func (r *relay) recallTime() {
-	if r.Dir == "" || r.timed.Load() || r.horizon.Equal(unknownHorizon) {
+	if r.timed.Load() || r.horizon.Equal(unknownHorizon) {
 		return
 	}
-	saved, _ := host.ReadIfWritten(clockFile(r.Dir)) // Without it the relay only knows less.
-	last := r.Host.NewClock()
-	if last.Restore(saved); last.IsSet() {
+	if last := r.lastClock(); last.IsSet() {
 		r.timed.Store(true)
 		r.clock.Set(last.Now())
 		r.open(last.Span().Latest)
 	}
+}
+
+// lastClock returns the last process's. It is not set if the machine has restarted since.
+func (r *relay) lastClock() *host.Clock {
+	last := r.Host.NewClock()
+	if r.Dir != "" {
+		saved, _ := host.ReadIfWritten(clockFile(r.Dir)) // Without it the relay only knows less.
+		last.Restore(saved)
+	}
+	return last
+}
+
+// timeForIngress dates a flight. An ingress ignores one that is at all ahead, as the machine's own clock may be.
+func (r *relay) timeForIngress() time.Time {
+	if !r.clock.IsSet() {
+		if passed := r.lastClock().Span(); passed.Known() {
+			return passed.Earliest
+		}
+	}
+	return r.clock.Now()
 }
 
 // takeTime sets the clock by a portal's, unless one has already given the council's time. The

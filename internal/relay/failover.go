@@ -373,7 +373,7 @@ func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []
 	}
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
-	timestamp := in.clock.Now()
+	timestamp := in.timeForIngress()
 	if portal.ingress.Addr == "" {
 		d, err := in.apply(ctx, portal.enroller, in.Application(in.Link.Operator, token))
 		if err != nil {

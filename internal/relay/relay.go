@@ -115,11 +115,12 @@ type relay struct {
 	recalled sync.Once                 // see recallTime
 	opened   atomic.Pointer[time.Time] // see open
 	opening  chan struct{}             // opened has changed
-	horizon  time.Time                 // of the last run
-	local    netip.AddrPort            // that it listens on
-	doors    []door                    // that it may use, the present one first
-	noHoles  atomic.Pointer[string]    // why punching has failed, if it has
-	mapped   atomic.Uint32             // the outside port that should lead here, or 0 until the router has been asked
+	early    *premature
+	horizon  time.Time              // of the last run
+	local    netip.AddrPort         // that it listens on
+	doors    []door                 // that it may use, the present one first
+	noHoles  atomic.Pointer[string] // why punching has failed, if it has
+	mapped   atomic.Uint32          // the outside port that should lead here, or 0 until the router has been asked
 	saved    *store
 	meter    *meter
 	reporter *reporter
@@ -160,6 +161,9 @@ func loadRelay(cfg Config) (*relay, error) {
 	if r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log); r.saved.unread != nil {
 		return nil, fmt.Errorf("cannot read the relay's saved state; mend that file, or remove it to enrol afresh: %w", r.saved.unread)
 	}
+	if r.early, err = loadPremature(cfg.Dir); err != nil {
+		return nil, fmt.Errorf("cannot read which handshakes it must not answer; mend that file, or remove it: %w", err)
+	}
 	r.endSearch()
 	r.doors = r.allDoors(cmp.Or(r.saved.read().Placed, r.saved.read().Door))
 	r.applications = map[door]*uplink.Application{}
@@ -185,6 +189,7 @@ func (r *relay) run(ctx context.Context) error {
 	tasks.Go(func() { r.saveUsage(ctx) })
 	tasks.Go(func() { r.meter.keepTally(ctx) })
 	tasks.Go(func() { r.keepHorizon(ctx) })
+	tasks.Go(func() { r.early.keep(ctx, &r.saved.disk) })
 	return r.runAtSomeDoor(ctx)
 }
 
@@ -251,7 +256,7 @@ func (r *relay) openInstance(ctx context.Context, first bool) (*instance, net.Li
 	}
 	ln, err := in.openDoor(carrier.ListenConfig{
 		Sockets: r.Host.Sockets(), Addr: r.listenAddr(), Meter: r.recognise,
-		Now: r.networkTime, NotBefore: r.notBefore, Refused: func() { host.Wake(in.refused) },
+		Now: r.networkTime, NotBefore: r.notBefore, Premature: r.early, Refused: func() { host.Wake(in.refused) },
 	})
 	if err != nil && r.hasOtherPort() {
 		return nil, nil, errPortTaken

@@ -129,7 +129,7 @@ func (f Fault) String() string {
 		Silent:       "it takes connections but has not answered yet, so it or this machine may be busy, or its name blocked",
 		Cut:          "connections are cut as they begin, so its name is blocked or its server is overloaded",
 		NotPassedOn:  "the front answers, but the gateway behind it does not",
-		Overloaded:   "it says that it is busy, as a front also does that has lost its server",
+		Overloaded:   "it says that it is busy",
 		CutBeside:    "connections fail as they begin, as did another name's at the same address, so one blocked name may be spoiling both, or the server is overloaded",
 		Spared:       "not tried, since it shares an address with a name that works, which a blocked name could spoil",
 	}[f]

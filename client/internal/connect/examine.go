@@ -7,12 +7,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/ask/client/saved"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -127,14 +129,36 @@ func unlisted(private, replaced bool) string {
 	return "it is no longer in service at that address"
 }
 
+// examineRelay dials with one timestamp after another, since a relay ignores a flight that this machine's clock has dated wrongly.
 func (c *Client) examineRelay(ctx context.Context, relay wallet.Relay) (fault string) {
 	ctx, cancel := context.WithTimeout(ctx, discover.ExamineFor)
 	defer cancel()
-	var reached atomic.Int32
-	conn, err := c.dialRelay(ctx, relay, 1, freezeGuess{}, func(stage tunnel.Stage) { reached.Store(max(reached.Load(), int32(stage))) })
-	switch stage := tunnel.Stage(reached.Load()); {
-	case err == nil:
-		conn.Close()
+	var worked atomic.Bool
+	var attempts sync.WaitGroup
+	errs, stages := make([]error, 2*carrier.Timestamps), make([]atomic.Int32, 2*carrier.Timestamps)
+	for i := range errs {
+		attempts.Go(func() {
+			if i > 0 && !host.Sleep(ctx, time.Duration(i)*time.Second) {
+				return
+			}
+			reached := &stages[i]
+			conn, err := c.dialRelay(ctx, relay, i+1, freezeGuess{}, func(stage tunnel.Stage) { reached.Store(max(reached.Load(), int32(stage))) })
+			if errs[i] = err; err == nil {
+				conn.Close()
+				worked.Store(true)
+			}
+			if err == nil || tunnel.Stage(reached.Load()) > tunnel.ReachedAddress || errors.Is(err, carrier.ErrNoSocket) {
+				cancel()
+			}
+		})
+	}
+	attempts.Wait()
+	stage := tunnel.ReachedNothing
+	for i := range stages {
+		stage = max(stage, tunnel.Stage(stages[i].Load()))
+	}
+	switch err := errors.Join(errs...); {
+	case worked.Load():
 		return ""
 	case errors.Is(err, carrier.ErrNoSocket):
 		return "it needs UDP, which this machine's proxy does not pass"
