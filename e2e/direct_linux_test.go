@@ -6,6 +6,7 @@ import (
 	"flag"
 	"io"
 	"net"
+	"net/http"
 	"sync"
 	"syscall"
 	"testing"
@@ -104,5 +105,41 @@ func TestAnUploadThatIsLostWithItsPortalNeverLooksWhole(t *testing.T) {
 	n.end(syscall.SIGKILL, n.portalThatMade(site))
 	if received(t, site, upload[1:]) {
 		t.Error("nothing was lost, so nothing was tested")
+	}
+}
+
+func TestAListedNameLeadsNeitherToTheMachineNorToItsNetwork(t *testing.T) {
+	tier.Slow(t)
+	c := newCountry(t)
+	c.addSites("")
+	homes := map[string]string{
+		"loop.test": "A 127.0.0.1", "any.test": "A 0.0.0.0", "own.test": "A 10.0.0.2", "router.test": "A 10.0.0.1",
+		"mapped.test": "AAAA ::ffff:127.0.0.1", "own6.test": "AAAA 2001:db8:7::2", "router6.test": "AAAA 2001:db8:7::1",
+	}
+	records := siteRecords + `local-data: "printer.test A 10.0.0.9"` + "\n"
+	for name, record := range homes {
+		records += `local-data: "` + name + " " + record + "\"\n"
+	}
+	c.resolver(c.border, ownResolver, records)
+	c.shell(c.border, "ip address add 2001:db8:7::1/64 dev inside nodad; ip address add 10.0.0.9/24 dev inside")
+	c.shell(c.inside, "ip address add 2001:db8:7::2/64 dev line nodad")
+	for _, where := range []namespace{c.inside, c.border} {
+		var ln net.Listener
+		check(t, where.do(func() (err error) { ln, err = net.Listen("tcp", ":8099"); return err }))
+		defer ln.Close()
+		go http.Serve(ln, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "at home") }))
+	}
+	link := c.open()
+	c.addRelays(1)
+	r := c.newcomer(link, "--direct", "*.test,10.0.0.9")
+	r.browses()
+	fetch := func(site string) string { return r.curl("--proxy", "socks5h://"+r.socks, "http://"+site) }
+	if bank, printer := fetch("four.test"), fetch("printer.test:8099"); bank != "10.0.0.2" || printer != "at home" {
+		t.Errorf("a listed site says %q, and a listed address %q", bank, printer)
+	}
+	for name := range homes {
+		if fetch(name+":8099") == "at home" {
+			t.Error("it reached", name)
+		}
 	}
 }

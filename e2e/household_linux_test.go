@@ -317,3 +317,79 @@ func TestARouterOnARMCarriesAPhone(t *testing.T) {
 	check(t, next(20e6))
 	h.spent(2)
 }
+
+// countWireGuard returns a function that lists a counter of the UDP that reaches a machine from the router.
+func (h *home) countWireGuard(at namespace) func() []byte {
+	h.shell(at, `nft 'table ip tap { chain in { type filter hook prerouting priority -300; ip saddr `+routerAddr+` ip protocol udp counter; }; }'`)
+	return func() []byte { return h.shell(at, "nft list table ip tap") }
+}
+
+// The computer sleeps, and wakes on another network. There it has the same interface and address, and a stranger has the phone's.
+func TestWireGuardIsNotSentToAStrangerWhoHasAPhonesAddress(t *testing.T) {
+	tier.Slow(t)
+	h := newConnectedHome(t)
+	p := h.addPhone("phone")
+	call := p.dial("udp", site4+":9")
+	abroad, err := net.ListenPacket("udp", site4+":9")
+	check(t, err)
+	defer abroad.Close()
+	var portal net.Addr
+	eventually(t, "a call has begun", func() (err error) {
+		io.WriteString(call, "hello")
+		abroad.SetDeadline(time.Now().Add(time.Second))
+		_, portal, err = abroad.ReadFrom(make([]byte, 10))
+		return err
+	})
+	abroad.SetDeadline(time.Time{})
+	check(t, h.Process.Signal(syscall.SIGSTOP))
+	h.shell(h.inside, "ip link del "+p.port) // The wifi loses its carrier.
+	h.phones--
+	stranger := h.newPhone()
+	heard := h.countWireGuard(stranger.inside)
+	time.Sleep(time.Second)
+	for i := range 30 {
+		abroad.WriteTo([]byte("more"), portal)
+		if time.Sleep(100 * time.Millisecond); i == 0 {
+			check(t, h.Process.Signal(syscall.SIGCONT))
+		}
+	}
+	eventually(t, "the computer has had something to send", func() error {
+		abroad.WriteTo([]byte("more"), portal)
+		if list := h.devices(); list[0].Received < 100 {
+			return fmt.Errorf("%+v", list)
+		}
+		return nil
+	})
+	check(t, contains(heard(), "packets 0 "))
+}
+
+func TestAPhoneIsCarriedWhicheverOfTwoInterfacesItsPacketsComeBy(t *testing.T) {
+	tier.Slow(t)
+	h := newConnectedHome(t)
+	p := h.addPhone("phone")
+	h.shell(h.inside, "ip link add cable type bridge; ip link set cable up; ip address add 192.168.7.2/24 dev cable metric 100; ip link set "+p.port+" master cable")
+	h.shell(h.inside, "echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter")
+	p.shell(p.inside, "ip neighbour flush all")
+	p.awaitCarried()
+}
+
+func TestADeviceThatIsRemovedOnAFullDiskStaysRemoved(t *testing.T) {
+	tier.Slow(t)
+	c := newCountry(t)
+	h := c.newHome()
+	dir := filepath.Join(c.dir, h.name)
+	h.shell(h.inside, fmt.Sprintf("mkdir -p %[1]s; mount -t tmpfs -o size=1m,mode=700 none %[1]s; mkdir %[1]s/data", dir))
+	defer h.shell(h.inside, "umount "+dir)
+	for _, name := range []string{"lost", "kept"} {
+		h.household("add", name, "--address", routerAddr)
+	}
+	// The space that is freed would let the list be written, so another name keeps it taken.
+	h.shell(h.inside, fmt.Sprintf("cd %s; ln data/devices-stamps/* .; head -c 2M /dev/zero >filler || true", dir))
+	if said := h.household("remove", "lost"); contains(said, "could not") == nil {
+		t.Errorf("%s", said)
+	}
+	check(t, contains(h.shell(h.inside, "cat "+dir+"/data/devices"), "lost"))
+	if list := h.devices(); len(list) != 1 || list[0].Name != "kept" || list[0].Unconfirmed {
+		t.Errorf("the list is %+v", list)
+	}
+}

@@ -64,7 +64,9 @@ func TestAPersonAddsAndRemovesAPhoneOnThePage(t *testing.T) {
 	}
 	b.picture("device-ru")
 	b.click("a[lang=zh]", "最近一分钟内在线")
-	b.click(`[value^=household-remove]`, "添加设备")
+	b.click(`[value^=household-remove]`, "它会立即停止工作")
+	p.awaitCarried()
+	b.run(`document.querySelector("[value^=household-yes]").click(); "pressed"`, "pressed")
 	b.run(`"buttons: " + document.querySelectorAll("[value^=household-remove]").length`, "buttons: 0")
 	p.isOffline()
 }
@@ -83,11 +85,22 @@ func TestAPersonWithAMouseRemovesOneDeviceAndSeesANewCode(t *testing.T) {
 	_, err := fmt.Sscan(b.run(`{ const remove = document.querySelector("[value^=household-remove]"); remove.scrollIntoView({block: "center"});
 		const box = remove.getBoundingClientRect(); [box.x + 5, box.y + 5, "found"].join(" ") }`, "found"), &x, &y)
 	check(t, err)
+	for range 4 {
+		b.do(chromedp.MouseClickXY(x, y))
+		b.shows("Yes, remove it")
+	}
+	if list := h.devices(); len(list) != 8 {
+		t.Errorf("clicks at one spot left %d of 8 devices", len(list))
+	}
+	_, err = fmt.Sscan(b.run(`{ const box = document.querySelector(".grave").getBoundingClientRect(); [box.x + 5, box.y + 5, "found"].join(" ") }`, "found"), &x, &y)
+	check(t, err)
 	b.do(chromedp.MouseClickXY(x, y))
-	b.run(fmt.Sprintf(`document.elementFromPoint(%v, %v).closest("section").innerText`, x, y), "phone 1")
-	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+	b.run(`"buttons: " + document.querySelectorAll("[value^=household-remove]").length`, "buttons: 7")
+	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)), chromedp.MouseClickXY(x, y))
 
 	b.run(`{ const renew = [...document.querySelectorAll("[value^=household-renew]")].pop(); renew.scrollIntoView(); renew.click(); "pressed" }`, "pressed")
+	b.shows("Yes, end its old code")
+	b.run(`document.querySelector(".grave").click(); "pressed"`, "pressed")
 	b.run(`{ const box = document.querySelector("img").getBoundingClientRect(); "in view: " + (box.top >= 0 && box.bottom <= innerHeight) }`, "in view: true")
 	if list := h.devices(); len(list) != 7 {
 		t.Errorf("a double click left %d of 8 devices", len(list))

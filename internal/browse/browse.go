@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -57,14 +56,14 @@ type Launcher struct {
 }
 
 // New returns a Launcher for the client that holds dir, whose browsers are served as p serves other programs.
-// It erases any profile that a loss of power has left.
+// It erases whatever earlier windows have left, as after a loss of power.
 func New(dir string, p proxy.Proxy) *Launcher { return newOn(thisMachine(dir), p) }
 
 func newOn(m machine, p proxy.Proxy) *Launcher {
 	p.Password = "" // It listens on loopback.
 	l := &Launcher{machine: m, proxy: p, language: phrase.English}
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	l.erase()
+	l.machine.eraseAll()
 	return l
 }
 
@@ -72,13 +71,7 @@ func newOn(m machine, p proxy.Proxy) *Launcher {
 func (l *Launcher) Close() {
 	l.locked(l.stop)
 	l.windows.Wait()
-	l.erase()
-}
-
-func (l *Launcher) erase() {
-	for _, b := range append(l.machine.browsers(), browser{profiles: l.machine.ownProfiles()}) {
-		os.RemoveAll(b.profiles)
-	}
+	l.machine.eraseAll()
 }
 
 func (l *Launcher) locked(do func()) {
@@ -162,14 +155,19 @@ func (l *Launcher) window(b browser, language phrase.Language, started func()) e
 	}
 	defer port.Close()
 	profile, err := b.newProfile(portOf(port))
-	defer os.RemoveAll(profile)
+	var variables []string
+	if err == nil {
+		variables, err = l.machine.enclose(b, profile)
+	}
+	left := l.machine.tracesOf(b.product, profile)
+	defer left.erase()
 	if err != nil {
 		return fmt.Errorf("%w: %w", errProfile, err)
 	}
 	args := b.arguments(profile, portOf(port), start.url())
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Env = environment(profile)
-	ended, kill, err := keep(cmd, port, profile)
+	cmd.Env = append(environment(profile), variables...)
+	ended, kill, err := keep(cmd, port, left)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoStart, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -188,7 +189,7 @@ func TestNoOtherProgramCanTakeThePortOfALiveBrowser(t *testing.T) {
 		}
 		profile, browser := t.TempDir(), exec.Command("sh", "-c", script)
 		said, _ := browser.StdoutPipe()
-		_, kill, err := keep(browser, port, profile)
+		_, kill, err := keep(browser, port, traces{profile: profile})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -211,5 +212,54 @@ func TestNoOtherProgramCanTakeThePortOfALiveBrowser(t *testing.T) {
 			}
 		}
 		kill()
+	}
+}
+
+// filesIn lists a folder, and all below it.
+func filesIn(folder string) (found []string) {
+	filepath.WalkDir(folder, func(path string, _ os.DirEntry, _ error) error {
+		found = append(found, strings.TrimPrefix(path, folder))
+		return nil
+	})
+	return found
+}
+
+// atUsualPlace puts the client's folder where Chromium keeps a profile's cache elsewhere.
+func atUsualPlace(m machine) machine {
+	m.clientDir = filepath.Join(m.configFolder(), "hopscotch/client")
+	os.MkdirAll(m.clientDir, 0o700)
+	os.MkdirAll(m.cacheFolder(), 0o700)
+	return m
+}
+
+func TestAWindowLeavesNothingOutsideItsProfile(t *testing.T) {
+	r := newRig(t, `for folder in "${XDG_CACHE_HOME:-$HOME/.cache}" "${XDG_CONFIG_HOME:-$HOME/.config}" "${XDG_DATA_HOME:-$HOME/.local}" "$TMPDIR"; do
+		mkdir -p "$folder/visited"; done
+		touch "$HOME/Downloads/.org.chromium.Chromium.aB3dE6" "$HOME/Downloads/accepted"; exec sleep 600`)
+	home := r.machine.home
+	r.machine = atUsualPlace(r.machine)
+	os.MkdirAll(filepath.Join(home, "Downloads"), 0o700)
+	os.WriteFile(filepath.Join(home, "Downloads/accepted"), nil, 0o600)
+	t.Setenv("HOME", home)
+	t.Setenv("TMPDIR", r.root)
+	before := filesIn(r.root)
+	b := r.press()
+	r.until("it has left its traces", func() bool { return slices.Contains(filesIn(home), "/Downloads/.org.chromium.Chromium.aB3dE6") })
+	temporary := regexp.MustCompile(`(?m)^TMPDIR=(.*)`).FindStringSubmatch(b.notes)[1]
+	r.Close()
+	if after := filesIn(r.root); !slices.Equal(after, before) || len(filesIn(temporary)) > 1 {
+		t.Errorf("%q became %q, or it left %s", before, after, temporary)
+	}
+}
+
+func TestTheCachesThatEarlierWindowsLeftAreErased(t *testing.T) {
+	for _, system := range []string{"linux", "darwin"} {
+		m := atUsualPlace(imitate(system, t.TempDir()))
+		os.MkdirAll(filepath.Join(m.cacheFolder(), "hopscotch/client/browser-profiles/123/Default/Cache"), 0o700)
+		os.MkdirAll(filepath.Join(m.cacheFolder(), "other"), 0o700)
+		defer newOn(m, proxy.Proxy{}).Close()
+		if left := filesIn(m.cacheFolder()); !slices.Equal(left, []string{"", "/other"}) {
+			t.Errorf("on %s the caches are %q", system, left)
+		}
 	}
 }

@@ -22,17 +22,18 @@ if read -r group; then
 	for _ in 1 2 3 4 5 6 7 8 9 10; do kill -s 0 -- "-$group" && sleep 0.1; done
 	kill -s KILL -- "-$group" && sleep 0.1
 fi
-rm -rf -- "$1"`
+[ -z "$4" ] || rm -f -- "$4"??????
+rm -rf -- "$1" ${2:+"$2"} ${3:+"$3"}`
 
 // keep starts a browser that cannot outlive this process, nor its proxy's port: it holds that open itself, and so does
 // the shell that ends it, since a sandbox may close the browser's copy. Kill ends it with all its children, and waits.
-func keep(browser *exec.Cmd, port *net.TCPListener, profile string) (ended <-chan struct{}, kill func(), err error) {
+func keep(browser *exec.Cmd, port *net.TCPListener, left traces) (ended <-chan struct{}, kill func(), err error) {
 	held, err := duplicate(port)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer held.Close()
-	shell := exec.Command("/bin/sh", "-c", keeper, "keeper", profile)
+	shell := exec.Command("/bin/sh", "-c", keeper, "keeper", left.profile, left.cache, left.temporary, left.unaccepted)
 	shell.Env = browser.Env
 	for _, cmd := range []*exec.Cmd{shell, browser} {
 		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{held}, &syscall.SysProcAttr{Setpgid: true}

@@ -12,7 +12,7 @@ import (
 
 // keep starts a browser in a job, which Windows ends when this process does, however that is.
 // Kill ends it with all its children, and waits. A browser's first process may only start another, so it has ended when all have.
-func keep(browser *exec.Cmd, _ *net.TCPListener, _ string) (ended <-chan struct{}, kill func(), err error) {
+func keep(browser *exec.Cmd, _ *net.TCPListener, _ traces) (ended <-chan struct{}, kill func(), err error) {
 	job, err := windows.CreateJobObject(nil, nil)
 	if err != nil {
 		return nil, nil, err

@@ -33,6 +33,8 @@ type Host struct {
 	VPN *VPN
 	// Veto, if not nil, can fail each new socket that would reach out. It is not asked if there is a VPN to go past.
 	Veto func() error
+	// Admit, if not nil, can refuse each address that a dial would connect to. It is not asked what a Proxy connects to.
+	Admit func(netip.Addr) error
 
 	// DialFunc, if not nil, replaces Dial, and with it Bind and Proxy.
 	DialFunc func(ctx context.Context, addr string) (net.Conn, error)

@@ -26,6 +26,7 @@ func (h *Host) source(addr string) netip.Addr {
 // dialDirect is direct.DialContext, except that on a network with only IPv6 it reaches a public
 // IPv4 address through NAT64. The prefix is looked up each time, since the device may change networks.
 func (h *Host) dialDirect(ctx context.Context, direct *net.Dialer, network, addr string) (net.Conn, error) {
+	direct.Control = h.admitting(direct.Control)
 	conn, err := h.dialBound(ctx, direct, network, addr)
 	if err == nil || direct.LocalAddr != nil {
 		return conn, err

@@ -36,6 +36,20 @@ func (h *Host) protecting(prepare control) control {
 	}
 }
 
+// admitting returns prepare, which may be nil, after Admit.
+func (h *Host) admitting(prepare control) control {
+	if h.Admit == nil {
+		return prepare
+	}
+	return func(network, addr string, c syscall.RawConn) error {
+		to, _ := netip.ParseAddrPort(addr)
+		if err := h.Admit(to.Addr().Unmap()); err != nil || prepare == nil {
+			return err
+		}
+		return prepare(network, addr, c)
+	}
+}
+
 // escape makes a dialer, and its lookups, go past any VPN.
 func (h *Host) escape(d *net.Dialer) {
 	d.Control, d.Resolver = h.protecting(d.Control), h.usualResolver()

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"net"
 	"net/netip"
 	"slices"
 )
@@ -26,4 +27,22 @@ var notPublic = []netip.Prefix{
 // IsPublic reports whether ip is an address on the internet.
 func IsPublic(ip netip.Addr) bool {
 	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(notPublic, func(p netip.Prefix) bool { return p.Contains(ip) })
+}
+
+// nat64 is the usual prefix of IPv4 addresses on a network that has only IPv6.
+var nat64 = netip.MustParsePrefix("64:ff9b::/96")
+
+// IsAway reports whether ip is on the internet, and is neither this machine's nor a neighbour's. On IPv6 those are public too.
+func IsAway(ip netip.Addr) bool {
+	if nat64.Contains(ip) {
+		ip = netip.AddrFrom4([4]byte(ip.AsSlice()[12:]))
+	}
+	own, _ := net.InterfaceAddrs() // Android does not tell.
+	return IsPublic(ip) && !slices.ContainsFunc(own, func(a net.Addr) bool {
+		network, _ := netip.ParsePrefix(a.String())
+		if network.Addr().Is6() { // DHCPv6 gives an address without its network.
+			network = netip.PrefixFrom(network.Addr(), min(network.Bits(), 64))
+		}
+		return network.Contains(ip.WithZone(""))
+	})
 }

@@ -15,10 +15,12 @@ import (
 )
 
 // A bind is WireGuard's sockets, which keep it at home. Each has only this machine's address on one private network.
-// It hears only its neighbours there, and no router passes on what it sends.
+// It hears only its neighbours there, and no router passes on what it sends. That goes only to where a
+// device was heard, and only for as long as the machine has stayed on that network.
 type bind struct {
 	port               uint16
 	listen             func(addr string) (net.PacketConn, error)
+	networks           *survey
 	receiving, sending *gate
 	handshakes         wireguard.CookieChecker
 
@@ -36,8 +38,8 @@ type socket struct {
 // socketBuffer holds a burst, and more than the system keeps for a neighbour that has gone.
 const socketBuffer = 1 << 20
 
-func newBind(public key, port uint16, listen func(addr string) (net.PacketConn, error)) *bind {
-	b := &bind{port: port, listen: listen, receiving: newGate(), sending: newGate()}
+func newBind(public key, port uint16, listen func(addr string) (net.PacketConn, error), networks *survey) *bind {
+	b := &bind{port: port, listen: listen, networks: networks, receiving: newGate(), sending: newGate()}
 	b.handshakes.Init(wireguard.NoisePublicKey(public))
 	return b
 }
@@ -117,23 +119,41 @@ func (b *bind) receive(s *socket, packets [][]byte, sizes []int, from []conn.End
 		s.offered[i] = nil
 	}
 	b.receiving.await()
-	var senders [batch]netip.AddrPort
+	var senders [batch]sender
 	n, err := s.read(packets, sizes, senders[:])
 	if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) { // Any other is about one packet.
 		return 0, net.ErrClosed
 	}
+	networks := b.networks.recent()
 	for i, sender := range senders[:n] {
-		if !s.Prefix.Contains(sender.Addr()) || !b.isPlausible(packets[i][:sizes[i]]) {
+		heard, ok := s.endpointOf(sender, networks)
+		if !ok || !b.isPlausible(packets[i][:sizes[i]]) {
 			sizes[i] = 0
 			continue
 		}
-		if last, _ := from[i].(endpoint); last.AddrPort != sender {
-			from[i] = endpoint{sender, s.Own()}
+		if last, _ := from[i].(endpoint); last != heard {
+			from[i] = heard
 		}
 		s.offered[i] = &packets[i][0]
 		b.receiving.enter(1)
 	}
 	return n, nil
+}
+
+// A sender is where a packet came from, and the index of the interface that it came by.
+type sender struct {
+	netip.AddrPort
+	index int
+}
+
+// endpointOf accepts a neighbour by any interface on the socket's network. A machine with both a cable and wifi answers for each address on both.
+// What a socket still holds from a network that the machine has left is refused.
+func (s *socket) endpointOf(from sender, networks []Network) (_ endpoint, ok bool) {
+	i := slices.IndexFunc(networks, func(n Network) bool { return n.Index == from.index && n.Prefix.Masked() == s.Prefix.Masked() })
+	if i < 0 || !s.Prefix.Contains(from.Addr()) || !slices.Contains(networks, s.Network) {
+		return endpoint{}, false
+	}
+	return endpoint{from.AddrPort, s, networks[i]}, true
 }
 
 // isPlausible reports whether a packet is data, or a handshake from someone who has a card. WireGuard would queue any handshake.
@@ -145,17 +165,16 @@ func (b *bind) isPlausible(packet []byte) bool {
 // Send implements [conn.Bind].
 func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 	defer b.sending.leave(len(packets))
-	for _, s := range b.current() {
-		if s.Own() == to.SrcIP() && s.Prefix.Contains(to.DstIP()) {
-			return s.write(packets, to.(endpoint).AddrPort)
-		}
+	e := to.(endpoint)
+	if !slices.Contains(b.networks.recent(), e.by) {
+		return net.ErrClosed
 	}
-	return net.ErrClosed
+	return e.at.write(packets, e)
 }
 
-func (s *socket) writeEach(packets [][]byte, to netip.AddrPort) error {
+func (s *socket) writeEach(packets [][]byte, control []byte, to netip.AddrPort) error {
 	for _, packet := range packets {
-		if _, err := s.WriteToUDPAddrPort(packet, to); err != nil {
+		if _, _, err := s.WriteMsgUDPAddrPort(packet, control, to); err != nil {
 			return err
 		}
 	}
@@ -166,15 +185,16 @@ func (b *bind) BatchSize() int                              { return batch }
 func (b *bind) SetMark(uint32) error                        { return nil }
 func (b *bind) ParseEndpoint(string) (conn.Endpoint, error) { return nil, errors.ErrUnsupported }
 
-// An endpoint is where a device was last heard from, and at which of this machine's addresses.
+// An endpoint is where a device was last heard from. It leads nowhere once its socket is closed, or its network is left.
 type endpoint struct {
 	netip.AddrPort
-	own netip.Addr
+	at *socket
+	by Network
 }
 
 func (e endpoint) DstIP() netip.Addr   { return e.Addr() }
 func (e endpoint) DstToString() string { return e.String() }
 func (e endpoint) DstToBytes() []byte  { return e.AppendTo(nil) }
-func (e endpoint) SrcIP() netip.Addr   { return e.own }
-func (e endpoint) SrcToString() string { return e.own.String() }
+func (e endpoint) SrcIP() netip.Addr   { return e.at.Own() }
+func (e endpoint) SrcToString() string { return e.SrcIP().String() }
 func (e endpoint) ClearSrc()           {}

@@ -31,10 +31,11 @@ var (
 // A House has the devices. It is safe for concurrent use, and must be the only one that uses its file.
 type House struct {
 	file     string
-	networks func() []Network
+	networks survey
 
 	mu      sync.Mutex
 	saved   register
+	unsaved bool    // the file lags behind that, and is written again while Serve runs
 	damage  error   // why the file could not be read. It is then never written
 	config  *Config // nil unless Serve is running
 	hub     *hub    // nil unless there is also a device
@@ -53,8 +54,10 @@ type Config struct {
 
 // Open reads the file, which need not exist. If it is damaged no device is carried, and every call says so.
 func Open(file string) *House {
-	h := &House{file: file, networks: homeNetworks}
+	h := &House{file: file, networks: survey{look: homeNetworks}}
 	h.saved, h.damage = load(file)
+	h.unsaved = h.saved.checkStamps(file)
+	h.catchUp()
 	return h
 }
 
@@ -68,6 +71,7 @@ func (h *House) Serve(ctx context.Context, cfg Config) {
 		defer h.mu.Unlock()
 		h.config = cfg
 		h.reconcile()
+		h.catchUp()
 	}
 	defer serve(nil)
 	for serve(&cfg); host.Sleep(ctx, networkCheck); {
@@ -75,9 +79,26 @@ func (h *House) Serve(ctx context.Context, cfg Config) {
 	}
 }
 
+// catchUp tries again to save what a full disk has refused. It is called with the lock held.
+func (h *House) catchUp() {
+	if h.unsaved {
+		h.commit(h.saved)
+	}
+}
+
+// commit saves a register, and with it every removal so far. It is called with the lock held.
+func (h *House) commit(next register) error {
+	next = next.without(func(e entry) bool { return e.standing == barred })
+	if err := next.save(h.file); err != nil {
+		return err
+	}
+	h.saved, h.unsaved = next, false
+	return nil
+}
+
 // reconcile makes what is running agree with what is saved. It is called with the lock held.
 func (h *House) reconcile() {
-	carried := slices.DeleteFunc(slices.Clone(h.saved.Devices), func(e entry) bool { return e.barred })
+	carried := h.saved.without(func(e entry) bool { return e.standing != admitted }).Devices
 	if h.config == nil || len(carried) == 0 {
 		if h.hub != nil {
 			h.hub.close()
@@ -86,9 +107,9 @@ func (h *House) reconcile() {
 		return
 	}
 	if h.hub == nil {
-		h.hub = newHub(h.saved.Key, h.saved.Port, *h.config)
+		h.hub = newHub(h.saved.Key, h.saved.Port, *h.config, &h.networks)
 	}
-	wanted := slices.DeleteFunc(h.networks(), func(n Network) bool {
+	wanted := slices.DeleteFunc(slices.Clone(h.networks.fresh()), func(n Network) bool {
 		return !slices.ContainsFunc(carried, func(e entry) bool { return e.At == n.Own() })
 	})
 	h.trouble = errors.Join(h.hub.carry(carried), h.hub.listen(wanted))
@@ -133,20 +154,20 @@ func (h *House) Renew(name, at string) (Card, error) {
 
 // issue puts a device with a new key at index i. Unless at says otherwise, it is on the network of the last of earlier that is still there.
 func (h *House) issue(i int, name, at string, earlier []entry) (Card, error) {
-	network, err := choose(h.networks(), at, earlier)
+	network, err := choose(h.networks.fresh(), at, earlier)
 	if err != nil {
 		return Card{}, err
 	}
 	next, card := h.saved.with(i, name, network.Own())
-	if err := next.save(h.file); err != nil {
+	if err := h.commit(next); err != nil {
 		return Card{}, failure("cannot save the list of devices", err)
 	}
-	h.saved = next
 	h.reconcile()
 	return card, nil
 }
 
-// Remove cuts a device off, and forgets it. If that cannot be saved, it is cut off only for as long as this House lasts.
+// Remove cuts a device off, and forgets it. That needs no room on the disk, and is durable when it returns nil.
+// If the disk takes no change at all, the device stays in the list, and is forgotten as soon as it does.
 func (h *House) Remove(name string) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -154,14 +175,40 @@ func (h *House) Remove(name string) error {
 	if err != nil {
 		return err
 	}
-	h.saved.Devices[i].barred = true
+	gone := h.saved.Devices[i].Key
+	h.saved.Devices[i].standing, h.unsaved = barred, true
 	h.reconcile() // A slow disk does not delay this.
-	next := h.saved.without(i)
-	if err := next.save(h.file); err != nil {
-		return failure("the device can connect again when Hopscotch next starts, since its removal could not be saved", err)
+	unstamped := host.RemoveStamp(stampFile(h.file, gone)) == nil
+	if err := h.commit(h.saved); err != nil && !unstamped {
+		return failure(notYetRemoved, err)
 	}
-	h.saved = next
+	h.saved = h.saved.without(func(e entry) bool { return e.Key == gone })
 	return nil
+}
+
+const notYetRemoved = "the device can connect again when Hopscotch next starts, since its removal could not be saved"
+
+// Confirm lets in a device from a list that is a copy.
+func (h *House) Confirm(name string) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i, err := h.find(name)
+	if err != nil || h.saved.Devices[i].standing != doubted {
+		return err
+	}
+	if err := host.Stamp(stampFile(h.file, h.saved.Devices[i].Key)); err != nil {
+		return failure("cannot save the list of devices", err)
+	}
+	h.saved.Devices[i].standing = admitted
+	h.reconcile()
+	return nil
+}
+
+// Serving reports whether Serve is running.
+func (h *House) Serving() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.config != nil
 }
 
 func (h *House) find(name string) (int, error) {
@@ -182,6 +229,10 @@ type Device struct {
 	Endpoint netip.AddrPort `json:"endpoint"`
 	// Stranded says that this machine no longer has the address in the device's card.
 	Stranded bool `json:"stranded,omitempty"`
+	// Unconfirmed says that it is not carried, since it comes from a copy of the list, and may have been removed since.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Removing says that it is cut off, but that the disk does not have that yet.
+	Removing bool `json:"removing,omitempty"`
 
 	LastSeen    time.Time `json:"last_seen,omitzero"`
 	Received    int64     `json:"received_bytes"`
@@ -199,9 +250,10 @@ func (h *House) List() ([]Device, error) {
 	if len(h.saved.Devices) == 0 {
 		return devices, h.damage
 	}
-	networks := h.networks()
+	networks := h.networks.fresh()
 	for _, e := range h.saved.Devices {
 		d := Device{Name: e.Name, ID: e.Key.id(), Endpoint: netip.AddrPortFrom(e.At, h.saved.Port)}
+		d.Unconfirmed, d.Removing = e.standing == doubted, e.standing == barred
 		d.Stranded = !slices.ContainsFunc(networks, func(n Network) bool { return n.Own() == e.At })
 		if h.hub != nil && h.hub.members[e.Key] != nil {
 			h.hub.members[e.Key].describe(&d)

@@ -42,9 +42,9 @@ type hub struct {
 	byAddress map[netip.Addr]*member
 }
 
-func newHub(private key, port uint16, cfg Config) *hub {
+func newHub(private key, port uint16, cfg Config, networks *survey) *hub {
 	h := &hub{
-		Config: cfg, bind: newBind(private.public(), port, cfg.Listen), streams: quota.NewPool(maxStreams), ration: new(ration), events: make(chan tun.Event),
+		Config: cfg, bind: newBind(private.public(), port, cfg.Listen, networks), streams: quota.NewPool(maxStreams), ration: new(ration), events: make(chan tun.Event),
 		members: map[key]*member{}, byAddress: map[netip.Addr]*member{},
 	}
 	h.tray = newTray(h.bind.sending)

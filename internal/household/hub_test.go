@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,7 +41,7 @@ type home struct {
 
 func newHome(t *testing.T) *home {
 	h := &home{House: Open(filepath.Join(t.TempDir(), "data", "devices")), t: t}
-	h.networks = func() []Network { return on("lo 127.0.0.1/8") }
+	h.joins(0)
 	var served sync.WaitGroup
 	t.Cleanup(func() {
 		if served.Wait(); h.open.Load() != 0 {
@@ -56,6 +57,17 @@ func newHome(t *testing.T) *home {
 		return h.config != nil
 	})
 	return h
+}
+
+// joins puts the machine on loopback, as a network of that number, with the same interface and address as any other.
+func (h *home) joins(network int) {
+	h.networks.mu.Lock()
+	defer h.networks.mu.Unlock()
+	links, _ := net.Interfaces()
+	lo := on("lo 127.0.0.1/8")[0]
+	lo.Index = links[slices.IndexFunc(links, func(i net.Interface) bool { return i.Flags&net.FlagLoopback != 0 })].Index
+	lo.Interface += strings.Repeat(" ", network)
+	h.networks.look = func() []Network { return []Network{lo} }
 }
 
 type echo struct {
@@ -293,5 +305,33 @@ func TestADeviceIsCutOffEvenIfThatCannotBeSaved(t *testing.T) {
 	os.Rename(folder+"-away", folder)
 	if err := h.Remove("gone"); err != nil || len(must(h.List())) != 1 {
 		t.Error("a second try failed: ", err)
+	}
+}
+
+func TestNothingIsSentToADeviceThatWasLastHeardOnAnotherNetwork(t *testing.T) {
+	h := newHome(t)
+	p := h.addPhone("phone")
+	conn := must(p.connect(site))
+	var peer *wireguard.Peer
+	for public := range h.hub.members {
+		peer = h.hub.wireguard.LookupPeer(wireguard.NoisePublicKey(public))
+	}
+	p.hub.Stop() // It is left behind.
+	send := func() error { return peer.SendBuffers([][]byte{{0}}) }
+	if err := send(); err != nil {
+		t.Fatal(err)
+	}
+	before := h.hub.bind.current()[0]
+	h.joins(1)
+	eventually(t, "it listens on the other network", func() bool {
+		now := h.hub.bind.current()
+		return len(now) == 1 && now[0] != before
+	})
+	if send() == nil {
+		t.Error("it sends to whoever has the device's address there")
+	}
+	p.hub.Start()
+	if err := echoes(conn, 100); err != nil {
+		t.Error("once it is heard: ", err)
 	}
 }

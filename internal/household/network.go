@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
 )
 
 // A Network is a private one that this machine is on. It may be the home's.
@@ -12,6 +14,7 @@ type Network struct {
 	Interface string
 	Index     int
 	Prefix    netip.Prefix // with this machine's address
+	stay      stay
 }
 
 // Own returns this machine's address.
@@ -22,6 +25,7 @@ func (n Network) String() string { return n.Own().String() + " (" + n.Interface 
 // homeNetworks leaves out public addresses, providers' shared ones, and links with one other end, such as PPP and VPNs.
 func homeNetworks() (found []Network) {
 	links, _ := net.Interfaces()
+	stayOn := stays()
 	for _, link := range links {
 		if link.Flags&(net.FlagUp|net.FlagBroadcast|net.FlagLoopback|net.FlagPointToPoint) != net.FlagUp|net.FlagBroadcast {
 			continue
@@ -30,12 +34,43 @@ func homeNetworks() (found []Network) {
 		for _, address := range addresses {
 			prefix, _ := netip.ParsePrefix(address.String())
 			if prefix.Addr().Is4() && prefix.Masked().Addr().IsPrivate() && !prefix.IsSingleIP() {
-				found = append(found, Network{link.Name, link.Index, prefix})
+				found = append(found, Network{link.Name, link.Index, prefix, stayOn(link.Index, prefix.Addr())})
 			}
 		}
 	}
 	return found
 }
+
+// A survey remembers the machine's networks for a moment. It is safe for concurrent use.
+type survey struct {
+	look func() []Network
+
+	mu     sync.Mutex
+	found  []Network
+	looked time.Time
+}
+
+// fresh looks again. The caller must not change what it returns.
+func (s *survey) fresh() []Network {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.looked, s.found = time.Now(), s.look()
+	return s.found
+}
+
+// recent is fresh, unless that has just been called.
+func (s *survey) recent() []Network {
+	s.mu.Lock()
+	found, looked := s.found, s.looked
+	s.mu.Unlock()
+	if isStale(looked) {
+		return s.fresh()
+	}
+	return found
+}
+
+// isStale goes by the wall clock, since the other stands still while the machine sleeps.
+func isStale(looked time.Time) bool { return time.Since(looked.Round(0)).Abs() > staleAfter }
 
 // A WhichNetwork is the error that the person must choose among these.
 type WhichNetwork struct{ Networks []Network }

@@ -2,6 +2,7 @@ package household
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,8 +17,19 @@ import (
 type Part struct {
 	house *House
 
-	mu   sync.Mutex
-	step step
+	mu       sync.Mutex
+	step     step
+	question question
+	failure  failed
+}
+
+// A question stands between a button and the end of a device's key, which cannot be undone.
+type question struct{ verb, id string }
+
+// failed is why the last button did nothing, and the device that it belongs to, if any.
+type failed struct {
+	err error
+	id  string
 }
 
 // A step is what the person is in the middle of: choosing a network, or scanning a card.
@@ -38,6 +50,9 @@ const (
 	addButton     = "household-add"
 	renewButton   = "household-renew"
 	removeButton  = "household-remove"
+	yesButton     = "household-yes"
+	noButton      = "household-no"
+	confirmButton = "household-confirm"
 	networkButton = "household-network"
 	doneButton    = "household-done"
 )
@@ -45,29 +60,71 @@ const (
 // NewPart returns one that shows h.
 func NewPart(h *House) *Part { return &Part{house: h} }
 
-// Sections returns one for the next step, and one for each device.
+// Sections returns one for the next step, and one for each device. While nothing is carried and there is no device, it returns none.
 func (p *Part) Sections(l phrase.Language) []statuspage.Section {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	devices, trouble := p.house.List()
-	var sections []statuspage.Section
-	stands := false // The terminal may have removed or renewed the device whose card is shown.
-	for _, d := range devices {
-		s := statuspage.Section{ID: "household-" + d.ID, Heading: ownDirection(d.Name), Text: d.Describe(l, time.Now())}
-		s.Buttons = []statuspage.Button{{Name: renewButton + " " + d.ID, Label: l.Say("New code")}, {Name: removeButton + " " + d.ID, Label: l.Say("Remove")}}
-		if d.Stranded || d.Paused {
-			s.Mood = statuspage.Waiting
-		}
-		sections, stands = append(sections, s), stands || d.ID == p.step.card.ID
-	}
-	if p.step.code != nil && (!stands || time.Now().After(p.step.until)) {
-		p.step = step{}
+	serving := p.house.Serving()
+	p.expireCard(devices)
+	if !serving && len(devices) == 0 && p.step.networks == nil {
+		return nil
 	}
 	first := p.step.section(l)
+	if !serving {
+		first.Mood, first.Text = statuspage.Waiting, slices.Insert(first.Text, 0, l.Say("Hopscotch is not connected, so no device is carried now."))
+	}
 	if trouble != nil {
 		first.Mood, first.Text = statuspage.Failing, append(first.Text, l.Sentence(trouble.Error()))
 	}
-	return append([]statuspage.Section{first}, sections...)
+	sections, blamed := []statuspage.Section{first}, 0
+	for _, d := range devices {
+		if d.ID == p.failure.id {
+			blamed = len(sections)
+		}
+		sections = append(sections, p.deviceSection(l, d))
+		if d.ID == p.question.id {
+			sections = append(sections, p.question.section(l, d))
+		}
+	}
+	if p.failure.err != nil {
+		sections[blamed].Error = l.Sentence(p.failure.err.Error())
+	}
+	return sections
+}
+
+// expireCard also forgets the card of a device that the terminal has removed or renewed.
+func (p *Part) expireCard(devices []Device) {
+	stands := slices.ContainsFunc(devices, func(d Device) bool { return d.ID == p.step.card.ID })
+	if p.step.code != nil && (!stands || time.Now().After(p.step.until)) {
+		p.step = step{}
+	}
+}
+
+func (p *Part) deviceSection(l phrase.Language, d Device) statuspage.Section {
+	s := statuspage.Section{ID: "household-" + d.ID, Heading: ownDirection(d.Name), Text: d.Describe(l, time.Now())}
+	s.Buttons = []statuspage.Button{{Name: renewButton + " " + d.ID, Label: l.Say("New code")}, {Name: removeButton + " " + d.ID, Label: l.Say("Remove")}}
+	if d.Unconfirmed {
+		s.Buttons = append(s.Buttons, statuspage.Button{Name: confirmButton + " " + d.ID, Label: l.Say("Confirm it"), Grave: true})
+	}
+	if d.Stranded || d.Paused || d.Unconfirmed || d.Removing {
+		s.Mood = statuspage.Waiting
+	}
+	return s
+}
+
+// answer is the name of the button that says yes to this question, and to no other.
+func (q question) answer() string { return yesButton + " " + q.id + " " + q.verb }
+
+func (q question) section(l phrase.Language, d Device) statuspage.Section {
+	text, yes := l.Say("Remove %s? It stops working at once. To use it again, you would have to add it and scan a new code.", ownDirection(d.Name)), l.Say("Yes, remove it")
+	if q.verb == renewButton {
+		text, yes = l.Say("Give %s a new code? It stops working at once, until it has scanned the new one.", ownDirection(d.Name)), l.Say("Yes, end its old code")
+	}
+	return statuspage.Section{
+		ID: q.verb + "-" + q.id, Mood: statuspage.Failing, Text: []string{text},
+		Buttons: []statuspage.Button{{Name: noButton, Label: l.Say("No, keep it")}, {Name: q.answer(), Label: yes, Grave: true}},
+	}
 }
 
 func (s step) section(l phrase.Language) statuspage.Section {
@@ -94,25 +151,51 @@ func (s step) section(l phrase.Language) statuspage.Section {
 	}
 }
 
-// Press ignores the buttons of other parts, and those of a device that has gone or been renewed.
+var errCardOnShow = errors.New("another code is on show, and is shown only once: scan it, and press Done first")
+
+// Press ignores the buttons of other parts, and those of a device that has gone or been renewed. An error is shown beside its button.
 func (p *Part) Press(button, text string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	asked := p.question
+	p.question = question{}
 	verb, which, _ := strings.Cut(button, " ")
-	name := p.nameOf(which)
-	switch {
+	if button == asked.answer() {
+		p.failure = failed{p.endKey(asked), asked.id}
+	} else {
+		p.failure = failed{p.press(verb, which, text), which}
+	}
+	return nil
+}
+
+// press ends no key that the person has not agreed to end.
+func (p *Part) press(verb, which, text string) error {
+	switch name := p.nameOf(which); {
 	case verb == addButton && p.step.code == nil:
 		return p.try(func(at string) (Card, error) { return p.house.Add(text, at) }, "")
-	case verb == renewButton && name != "":
-		return p.try(func(at string) (Card, error) { return p.house.Renew(name, at) }, "")
+	case verb == renewButton && name != "" && p.step.code != nil:
+		return errCardOnShow
+	case (verb == renewButton || verb == removeButton) && name != "":
+		p.question = question{verb, which}
+	case verb == confirmButton && name != "":
+		return p.house.Confirm(name)
 	case verb == networkButton && p.step.issue != nil:
 		return p.try(p.step.issue, which)
-	case verb == removeButton && name != "":
-		return p.house.Remove(name)
 	case verb == doneButton:
 		p.step = step{}
 	}
 	return nil
+}
+
+func (p *Part) endKey(q question) error {
+	name := p.nameOf(q.id)
+	switch {
+	case name == "":
+		return nil
+	case q.verb == removeButton:
+		return p.house.Remove(name)
+	}
+	return p.try(func(at string) (Card, error) { return p.house.Renew(name, at) }, "")
 }
 
 func (p *Part) nameOf(id string) string {

@@ -24,6 +24,7 @@ type register struct {
 	Key     key     `json:"private_key"`
 	Port    uint16  `json:"port"`
 	Devices []entry `json:"devices"`
+	Stamped bool    `json:"stamped"` // false in a list from a release that made no stamps
 }
 
 type entry struct {
@@ -31,7 +32,7 @@ type entry struct {
 	Key  key        `json:"public_key"`
 	At   netip.Addr `json:"at"` // this machine's address, as the device has it
 
-	barred bool // its removal has yet to be saved
+	standing standing
 }
 
 // A key is one of Curve25519, private or public, which is written as WireGuard writes it.
@@ -90,10 +91,22 @@ func (r register) isSound() bool {
 // save is durable when it returns nil. Otherwise the file has the old register or the new. With no device there is no file.
 func (r register) save(file string) error {
 	host.RemoveLeftovers(file)
-	if len(r.Devices) > 0 {
-		return host.WriteJSON(file, r, 0o600)
+	if len(r.Devices) == 0 {
+		if err := errors.Join(host.IgnoreMissing(os.Remove(file)), host.SyncDir(filepath.Dir(file))); err != nil {
+			return err
+		}
+		r.dropOtherStamps(file)
+		return nil
 	}
-	return errors.Join(host.IgnoreMissing(os.Remove(file)), host.SyncDir(filepath.Dir(file)))
+	if err := r.makeStamps(file); err != nil {
+		return err
+	}
+	r.Stamped = true
+	if err := host.WriteJSON(file, r, 0o600); err != nil {
+		return err
+	}
+	r.dropOtherStamps(file)
+	return nil
 }
 
 func (r register) find(name string) int {
@@ -129,7 +142,7 @@ PublicKey = %v
 AllowedIPs = 0.0.0.0/0, ::/0
 Endpoint = %v`
 
-func (r register) without(i int) register {
-	r.Devices = slices.Delete(slices.Clone(r.Devices), i, i+1)
+func (r register) without(unwanted func(entry) bool) register {
+	r.Devices = slices.DeleteFunc(slices.Clone(r.Devices), unwanted)
 	return r
 }

@@ -22,7 +22,7 @@ func on(names ...string) (networks []Network) {
 
 func openAtHome(file string) *House {
 	h := Open(file)
-	h.networks = func() []Network { return on("wlan0 192.168.1.5/24") }
+	h.networks.look = func() []Network { return on("wlan0 192.168.1.5/24") }
 	return h
 }
 

@@ -2,18 +2,19 @@
 
 package household
 
-import "net/netip"
-
 type batches struct{}
 
 func (s *socket) prepare() error { return nil }
 
-func (s *socket) read(packets [][]byte, sizes []int, from []netip.AddrPort) (n int, err error) {
-	sizes[0], from[0], err = s.ReadFromUDPAddrPort(packets[0])
+func (s *socket) read(packets [][]byte, sizes []int, from []sender) (n int, err error) {
+	from[0].index = s.Index
+	sizes[0], from[0].AddrPort, err = s.ReadFromUDPAddrPort(packets[0])
 	if err != nil {
 		return 0, err
 	}
 	return 1, nil
 }
 
-func (s *socket) write(packets [][]byte, to netip.AddrPort) error { return s.writeEach(packets, to) }
+func (s *socket) write(packets [][]byte, to endpoint) error {
+	return s.writeEach(packets, nil, to.AddrPort)
+}

@@ -42,6 +42,10 @@ func AdviceOnNetworks(l phrase.Language) string {
 // Describe returns paragraphs about a device.
 func (d Device) Describe(l phrase.Language, now time.Time) (text []string) {
 	switch ago := now.Sub(d.LastSeen); {
+	case d.Removing:
+		return []string{l.Sentence(notYetRemoved)}
+	case d.Unconfirmed:
+		return []string{l.Say("It is not let in, since this list has come from a backup or a copy, and you may have removed the device since. Confirm it only if it is still yours.")}
 	case d.LastSeen.IsZero():
 		text = append(text, l.Say("Not seen since Hopscotch connected."))
 	case ago < time.Minute:

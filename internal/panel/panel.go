@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ type Client interface {
 	LastInvitation() (link string)
 }
 
-// A Part adds to the page for as long as a client runs. Its methods may be called at the same time, and must return promptly.
+// A Part adds to the page. Its methods may be called at the same time, and must return promptly.
 type Part interface {
 	// Sections returns what to show now, if anything. It is called several times a second.
 	Sections(l phrase.Language) []statuspage.Section
@@ -44,6 +45,8 @@ type Panel struct {
 	Run  func(ctx context.Context, c Choice, started func(c Client, proxy string, parts ...Part)) error
 	Quit func()
 	Now  func() time.Time
+	// Lasting parts are on the page whether or not a client runs, after the client's own.
+	Lasting []Part
 
 	pressing sync.Mutex // Buttons take effect in turn.
 	running  *task
@@ -100,7 +103,7 @@ func (p *Panel) Press(form url.Values) {
 	case button == cancel:
 		p.inviting.stop()
 	case button == showAgain && s.client != nil:
-		p.update(func() { p.invitation = newInvitation(s.client.LastInvitation(), true) })
+		p.update(func() { p.invitation, p.err = newInvitation(s.client.LastInvitation(), true), nil })
 	case button == dismiss:
 		p.update(func() { p.invitation = invitation{} })
 	case button == quit:
@@ -113,7 +116,7 @@ func (p *Panel) Press(form url.Values) {
 
 func (p *Panel) pressParts(parts []Part, form url.Values) {
 	var err error
-	for _, part := range parts {
+	for _, part := range slices.Concat(parts, p.Lasting) {
 		err = cmp.Or(err, part.Press(form.Get("do"), strings.TrimSpace(form.Get("text"))))
 	}
 	p.update(func() { p.err = err })

@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"slices"
 	"time"
 
 	"github.com/skip2/go-qrcode"
@@ -30,7 +31,7 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 		page.AddButton(quit, l.Say("Quit"))
 	}
 	page.Sections = append(page.Sections, s.invitationSection(l)...)
-	for _, part := range s.parts {
+	for _, part := range slices.Concat(s.parts, p.Lasting) {
 		page.Sections = append(page.Sections, part.Sections(l)...)
 	}
 	if s.err != nil {

@@ -96,27 +96,76 @@ func (d *Direct) lists(target string) bool {
 		return false
 	}
 	if ip, err := netip.ParseAddr(site); err == nil {
-		return slices.ContainsFunc(d.networks, func(n netip.Prefix) bool { return n.Contains(ip.Unmap()) })
+		return d.listsAddress(ip.Unmap())
 	}
 	name := "." + strings.TrimSuffix(strings.ToLower(site), ".")
 	return slices.ContainsFunc(d.domains, func(domain string) bool { return strings.HasSuffix(name, domain) })
 }
 
+func (d *Direct) listsAddress(ip netip.Addr) bool {
+	return slices.ContainsFunc(d.networks, func(n netip.Prefix) bool { return n.Contains(ip) })
+}
+
+var (
+	errUnlistedHome = errors.New("that name leads to this machine or a private network: list the network too, if you mean to reach it")
+	errHome         = errors.New("this browser cannot reach this machine or a private network")
+)
+
 // Route returns a DialFunc that uses h for the listed destinations, and others for the rest.
 // Neither is ever tried in place of the other.
+//
+// A site's owner, or the provider's resolver, can point a listed name anywhere. So one that leads
+// to this machine or its network is refused, unless that address is listed too.
 func (d *Direct) Route(h *host.Host, others DialFunc) DialFunc {
-	dialUDP := socksudp.Sockets(h).DialUDP
 	return func(ctx context.Context, network, target string) (net.Conn, error) {
-		switch {
-		case !d.lists(target):
+		if !d.lists(target) {
 			return others(ctx, network, target)
-		case network == "tcp":
-			return dialSite(ctx, h, target)
-		case dialUDP == nil:
-			return nil, carrier.ErrNoSocket
 		}
-		return host.PastICMP(dialUDP(ctx, target))
+		site, _, _ := net.SplitHostPort(target)
+		return dialAdmitted(ctx, h, network, target, func(ip netip.Addr) error {
+			if d.listsAddress(ip) || ip.IsLoopback() && strings.EqualFold(site, "localhost") || host.IsAway(ip) {
+				return nil
+			}
+			return errUnlistedHome
+		})
 	}
+}
+
+// RouteAway is Route for a browser in which any site may run. It never reaches this machine or its network, whatever is listed.
+// A proxy at home does not tell where it connects, so with one of those nothing goes direct.
+func (d *Direct) RouteAway(h *host.Host, others DialFunc) DialFunc {
+	if h.Proxy != nil {
+		if ip, _ := netip.ParseAddr(h.Proxy.Hostname()); !host.IsAway(ip.Unmap()) {
+			return others
+		}
+	}
+	return func(ctx context.Context, network, target string) (net.Conn, error) {
+		if !d.lists(target) {
+			return others(ctx, network, target)
+		}
+		return dialAdmitted(ctx, h, network, target, func(ip netip.Addr) error {
+			if host.IsAway(ip) {
+				return nil
+			}
+			return errHome
+		})
+	}
+}
+
+func dialAdmitted(ctx context.Context, h *host.Host, network, target string, admit func(netip.Addr) error) (net.Conn, error) {
+	var guarded host.Host
+	if h != nil {
+		guarded = *h
+	}
+	guarded.Admit = admit
+	if network == "tcp" {
+		return dialSite(ctx, &guarded, target)
+	}
+	dialUDP := socksudp.Sockets(&guarded).DialUDP
+	if dialUDP == nil {
+		return nil, carrier.ErrNoSocket
+	}
+	return host.PastICMP(dialUDP(ctx, target))
 }
 
 func dialSite(ctx context.Context, h *host.Host, target string) (net.Conn, error) {

@@ -35,6 +35,7 @@ type Section struct {
 	Picture []byte // a PNG
 	File    *File
 	Buttons []Button
+	Error   string // why its last button failed
 }
 
 // A Field is a box of text. A button sends it as "text".
@@ -51,10 +52,15 @@ type File struct {
 }
 
 // A Button sends its name as "do".
-type Button struct{ Name, Label string }
+type Button struct {
+	Name, Label string
+	Grave       bool // It cannot be undone, so it ignores a click that was meant for what was in its place a moment ago.
+}
 
 // AddButton adds one that sends its name as "do".
-func (p *Page) AddButton(name, label string) { p.Buttons = append(p.Buttons, Button{name, label}) }
+func (p *Page) AddButton(name, label string) {
+	p.Buttons = append(p.Buttons, Button{Name: name, Label: label})
+}
 
 // A Mood colours the headline.
 type Mood string

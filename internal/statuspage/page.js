@@ -69,14 +69,19 @@ document.addEventListener("submit", async event => {
 	const sections = () => [...document.querySelectorAll("main > section[id]")], before = sections();
 	const answered = await load({method: "POST", body: new URLSearchParams({do: button.value, text})});
 	pressing.delete(button);
-	const error = document.getElementById("error");
+	const error = document.querySelector("#error, .error");
 	(error ?? sections().find(section => !before.includes(section)))?.scrollIntoView({block: "nearest"});
 	if (!error && answered && field?.isConnected && field.value == text) form.reset();
 });
 
+// repeats reports whether a click came soon after another, and at the same spot. A key's has no spot.
+const repeats = (click, last) => click.detail > 0 && click.timeStamp - last?.timeStamp < 1500 && Math.hypot(click.x - last.x, click.y - last.y) < 20;
+let lastClick;
+
 document.addEventListener("click", event => {
-	const target = event.target;
-	if (target.matches("button") && event.detail > 1) {
+	const target = event.target, repeated = repeats(event, lastClick);
+	if (!target.matches(".grave")) lastClick = event;
+	if (target.matches("button") && event.detail > 1 || target.matches(".grave") && repeated) {
 		event.preventDefault(); // After the first of a double click, another button may have slid under the pointer.
 	} else if (target.matches("nav a")) {
 		event.preventDefault();

@@ -104,9 +104,16 @@ func (w writer) section(s Section, level int) {
 	if f := s.File; f != nil {
 		w.write(`<a download="%s" href="data:application/octet-stream;base64,%s">%s</a>`, f.Name, base64.StdEncoding.EncodeToString(f.Data), f.Label)
 	}
+	if s.Error != "" {
+		w.write(`<p class="failing error" role="alert">%s</p>`, s.Error)
+	}
 	w.write(`<div class="buttons">`)
 	for _, b := range s.Buttons {
-		w.write(`<button name="do" value="%s">%s</button>`, b.Name, b.Label)
+		if b.Grave {
+			w.write(`<button name="do" value="%s" class="grave">%s</button>`, b.Name, b.Label)
+		} else {
+			w.write(`<button name="do" value="%s">%s</button>`, b.Name, b.Label)
+		}
 	}
 	w.write(`</div></form></section>`)
 }

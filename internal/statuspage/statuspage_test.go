@@ -18,9 +18,9 @@ const hostile = `"><script>alert(1)</script>`
 func serve(t *testing.T, dir string, press func(url.Values)) *url.URL {
 	stop := Serve(dir, func(phrase.Language) Page {
 		return Page{
-			Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, Buttons: []Button{{hostile, hostile}},
+			Error: hostile, Field: &Field{Label: hostile, Text: "</textarea>" + hostile}, Buttons: []Button{{Name: hostile, Label: hostile}},
 			Sections: []Section{
-				{hostile, hostile, hostile, []string{hostile}, &Field{Label: hostile, Text: hostile, OneLine: true}, nil, &File{hostile, hostile, nil}, []Button{{hostile, hostile}}},
+				{hostile, hostile, hostile, []string{hostile}, &Field{Label: hostile, Text: hostile, OneLine: true}, nil, &File{hostile, hostile, nil}, []Button{{Name: hostile, Label: hostile}}, hostile},
 				{Field: &Field{Label: hostile, Text: "</textarea>" + hostile, ReadOnly: true}},
 			},
 			Title: hostile, Headline: hostile, Text: []string{hostile}, Warnings: []string{hostile}, Footer: hostile,

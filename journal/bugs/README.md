@@ -383,6 +383,14 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (narrowed, open).
 - [872](872-a-narrow-route-for-ipv6.md) Bug 372: a client with a narrow route for IPv6 claims to have none.
 
+## The user's machine, from 259a0610 on
+
+- [4500](4500-one-click-ended-a-key.md) One click ended a phone's key (and 4501). The devices vanished while disconnected (4503), and errors were far from their buttons (4506).
+- [4302](4302-wireguard-on-a-strangers-network.md) WireGuard was sent on a stranger's network, and a cable beside the wifi took the phones offline (4104, 4304).
+- [4380](4380-a-removed-phone-came-back.md) A removed phone came back, after a full disk or from a backup.
+- [4101](4101-a-listed-name-led-home.md) A listed name led the protected browser to the machine's own ports.
+- [4102](4102-the-browser-left-its-cache.md) Chromium left a dated cache of each window, and under one policy the pages (and 4305).
+
 ## Bugs found from ec0de8b0 on
 
 - [1201](1201-a-standby-succeeded-in-its-own-home.md) a standby succeeded in its own home, and no snapshot would load.

@@ -20,6 +20,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/browse"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/household"
 	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
@@ -111,7 +112,8 @@ type connection struct {
 	tun, openAfterRestart bool
 	direct                proxy.Direct
 	tor                   *pt.Tor // nil unless Tor started it
-	// started is nil unless a page with buttons started it.
+	// These are nil unless a page with buttons started it.
+	house   *household.House
 	started func(user panel.Client, proxy string, parts ...panel.Part)
 }
 
@@ -173,7 +175,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	server.Obstacle = func() string { return user.Status().Obstacle }
 	var parts []panel.Part // of the page, in order
 	if !c.tun && c.tor == nil {
-		browsers := browse.New(p.Dir, server)
+		forSites := server
+		forSites.Dial = c.direct.RouteAway(p.Host, user.DialContext)
+		browsers := browse.New(p.Dir, forSites)
 		defer browsers.Close()
 		parts = append(parts, browsers)
 	}
@@ -181,9 +185,14 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	updates, stopWatching := c.watchReleases(ctx, p, user)
 	defer stopWatching()
 	parts = append(parts, updates...)
-	phones, stopPhones := carryHousehold(ctx, p, user)
-	defer stopPhones()
-	parts = append(parts, phones)
+	house := c.house
+	if house == nil {
+		var closeHouse func()
+		house, closeHouse = keepHousehold(ctx, p)
+		defer closeHouse()
+		parts = append(parts, household.NewPart(house))
+	}
+	defer carryHousehold(ctx, p, house, user)()
 	if c.started != nil {
 		c.started(user, ln.Addr().String(), parts...)
 	} else {

@@ -25,7 +25,7 @@ import (
 
 var householdCommand = cli.Command{
 	Name:    "household",
-	Arg:     "[add|renew|remove NAME]...",
+	Arg:     "[add|renew|remove|confirm NAME]...",
 	Summary: "carry your family's phones, through WireGuard's app",
 	Help: `While "hopscotch connect" runs, it carries the devices that you have added. They must
 be on this machine's own wifi or network. It has not been tried with a real phone.
@@ -35,6 +35,7 @@ be on this machine's own wifi or network. It has not been tried with a real phon
                                     QR code, for WireGuard's app to scan
   hopscotch household renew NAME    gives it new ones, and the old stop working
   hopscotch household remove NAME   cuts it off at once
+  hopscotch household confirm NAME  lets it in, after the list has come from a backup
 
 The settings are shown only once, and are for one device. Switch WireGuard off on
 a phone BEFORE it leaves home: a provider can easily recognise its attempts to connect.
@@ -47,8 +48,8 @@ What it prints follows $LANG: English, Persian, Russian or Chinese.`,
 		return func(ctx context.Context) error {
 			request, l := householdRequest{Verb: strings.ToLower(cmp.Or(fs.Arg(0), "list")), At: *at}, phrase.OfTerminal()
 			request.Name = []byte(strings.Join(fs.Args()[min(1, fs.NArg()):], " "))
-			if !slices.Contains([]string{"list", "add", "renew", "remove"}, request.Verb) {
-				return cli.Usagef("write add, renew or remove, and then the device's name")
+			if !slices.Contains([]string{"list", "add", "renew", "remove", "confirm"}, request.Verb) {
+				return cli.Usagef("write add, renew, remove or confirm, and then the device's name")
 			}
 			reply, err := askHousehold(ctx, *dir, request)
 			switch {
@@ -84,6 +85,9 @@ func printDevices(l phrase.Language, reply householdReply) {
 	}
 	for _, d := range reply.Devices {
 		fmt.Printf("%s\n  %s\n", d.Name, strings.Join(d.Describe(l, time.Now()), "\n  "))
+		if d.Unconfirmed {
+			fmt.Println("  hopscotch household confirm", d.Name)
+		}
 	}
 }
 
@@ -110,6 +114,8 @@ func (r householdRequest) answer(house *household.House) (reply householdReply) 
 		card, err = house.Renew(string(r.Name), r.At)
 	case "remove":
 		err = house.Remove(string(r.Name))
+	case "confirm":
+		err = house.Confirm(string(r.Name))
 	}
 	if card.Config != "" {
 		reply.Card = &card
@@ -126,7 +132,7 @@ func (r householdRequest) answer(house *household.House) (reply householdReply) 
 	if err != nil {
 		reply.Error = err.Error()
 	}
-	reply.Devices = devices
+	reply.Devices, reply.Stopped = devices, !house.Serving()
 	return reply
 }
 
@@ -134,7 +140,7 @@ const householdSocket = "household"
 
 func devicesFile(dir string) string { return filepath.Join(dir, "data", "devices") }
 
-// devicesLock is held by whoever has that open. The directory's lock would not do, since a page holds it while disconnected.
+// devicesLock is held by whoever has that open. The directory's lock would not do, since "invite" can hold it for hours.
 func devicesLock(dir string) *flock.Flock { return cli.NewLock(devicesFile(dir) + "-lock") }
 
 // askHousehold has the running client answer, or answers itself if there is none.
@@ -153,9 +159,7 @@ func askHousehold(ctx context.Context, dir string, request householdRequest) (re
 		if unlockable != nil {
 			return reply, unlockable
 		} else if alone {
-			reply = request.answer(household.Open(devicesFile(dir)))
-			reply.Stopped = true
-			return reply, nil
+			return request.answer(household.Open(devicesFile(dir))), nil
 		}
 		reply, err = askClient[householdReply](ctx, dir, householdSocket, request)
 		if failed, ok := errors.AsType[*net.OpError](err); !ok || failed.Op != "dial" || !host.Sleep(ctx, 100*time.Millisecond) {
@@ -165,29 +169,48 @@ func askHousehold(ctx context.Context, dir string, request householdRequest) (re
 	return reply, err
 }
 
-// carryHousehold does that until stop is called. A fault of the household's never keeps the machine itself offline.
-func carryHousehold(ctx context.Context, p cli.Process, user *client.Client) (part *household.Part, stop func()) {
+// keepHousehold opens the list of devices, and answers "hopscotch household", until stop is called.
+// A fault of the household's never keeps the machine itself offline.
+func keepHousehold(ctx context.Context, p cli.Process) (house *household.House, stop func()) {
 	host.MakeDir(filepath.Dir(devicesFile(p.Dir))) // If this or the lock fails, no device can be saved either.
 	lock := devicesLock(p.Dir)
 	lock.TryLockContext(ctx, 10*time.Millisecond)
-	house := household.Open(devicesFile(p.Dir))
-	if _, err := house.List(); err != nil {
+	house = household.Open(devicesFile(p.Dir))
+	devices, err := house.List()
+	if err != nil {
 		p.Log.Error("no device of the household is carried", "err", err)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	running.Go(func() {
+	if slices.ContainsFunc(devices, isUnconfirmed) {
+		p.Log.Warn(`the list of devices is a copy, so they are not carried until you confirm them: see "hopscotch household"`)
+	}
+	stopAnswering := background(ctx, func(ctx context.Context) {
+		serveRequests(ctx, p, householdSocket, func(_ context.Context, r householdRequest) householdReply { return r.answer(house) })
+	})
+	return house, func() {
+		stopAnswering()
+		lock.Close()
+	}
+}
+
+func isUnconfirmed(d household.Device) bool { return d.Unconfirmed }
+
+// carryHousehold does that until stop is called.
+func carryHousehold(ctx context.Context, p cli.Process, house *household.House, user *client.Client) (stop func()) {
+	return background(ctx, func(ctx context.Context) {
 		house.Serve(ctx, household.Config{
 			Tunnel: user.DialContext, Listen: p.Host.Sockets().ListenUDP,
 			LifelineLeft: func() int64 { return 1e6 * int64(user.Status().LifelineMB) },
 		})
 	})
-	running.Go(func() {
-		serveRequests(ctx, p, householdSocket, func(_ context.Context, r householdRequest) householdReply { return r.answer(house) })
-	})
-	return household.NewPart(house), func() {
+}
+
+// background starts run. Stop ends its context, and waits for it.
+func background(ctx context.Context, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { run(ctx) })
+	return func() {
 		cancel()
 		running.Wait()
-		lock.Close()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/household"
 	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/statuspage"
@@ -34,7 +35,10 @@ The page's address is a secret: whoever on this machine has it can press the but
 func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()
-	controls := &panel.Panel{Quit: quit, Now: p.Host.Now}
+	var closeHouse func()
+	c.house, closeHouse = keepHousehold(ctx, p)
+	defer closeHouse()
+	controls := &panel.Panel{Quit: quit, Now: p.Host.Now, Lasting: []panel.Part{household.NewPart(c.house)}}
 	controls.Run = func(ctx context.Context, choice panel.Choice, started func(panel.Client, string, ...panel.Part)) error {
 		defer progress.ReportStopped(p.Dir)
 		chosen := *c
