@@ -32,7 +32,6 @@ type socket struct {
 	Network
 	*net.UDPConn
 	batches batches
-	offered [batch]*byte // the buffers of the last packets that entered the gate
 }
 
 // socketBuffer holds a burst, and more than the system keeps for a neighbour that has gone.
@@ -110,14 +109,9 @@ func (b *bind) Close() error {
 	return nil
 }
 
-// receive keeps a stranger's packets from holding the gate. WireGuard replaces the buffer of each that it keeps.
+// receive keeps packets that WireGuard drops from holding the gate.
 func (b *bind) receive(s *socket, packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
-	for i, packet := range packets {
-		if s.offered[i] == &packet[0] {
-			b.receiving.leave(1)
-		}
-		s.offered[i] = nil
-	}
+	b.receiving.reclaim(packets)
 	b.receiving.await()
 	var senders [batch]sender
 	n, err := s.read(packets, sizes, senders[:])
@@ -128,13 +122,13 @@ func (b *bind) receive(s *socket, packets [][]byte, sizes []int, from []conn.End
 	for i, sender := range senders[:n] {
 		heard, ok := s.endpointOf(sender, networks)
 		if !ok || !b.isPlausible(packets[i][:sizes[i]]) {
-			sizes[i] = 0
+			sizes[i], *tagOf(packets[i]) = 0, 0
 			continue
 		}
 		if last, _ := from[i].(endpoint); last != heard {
 			from[i] = heard
 		}
-		s.offered[i] = &packets[i][0]
+		*tagOf(packets[i]) = 1
 		b.receiving.enter(1)
 	}
 	return n, nil

@@ -2,83 +2,32 @@ package household
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel"
 )
-
-// maxStreams is for all devices together, and leaves this machine 64 of the 256 that a portal allows. When all
-// are taken, the device that has most gives one up to any that has fewer. Its idle ones go first, also for its own.
-const maxStreams = 192
-
-// placeWait is how long a connection waits for one of those. They are often held by some that are just ending.
-const placeWait = time.Second
-
-// idleAfter is the least silence that makes a flow idle. For TCP it is longer than a connection can wait for a relay.
-var idleAfter = map[string]time.Duration{"tcp": 2 * time.Minute, "udp": 5 * time.Second}
-
-var errCrowded = errors.New("the device has its share of the connections")
 
 // A flow is one of a member's streams, which is counted and rationed.
 type flow struct {
 	net.Conn
 	member *member
-	claim  *quota.Claim
 	ctx    context.Context
 	end    func()
-	state  atomic.Int32
 }
 
-const (
-	used = iota
-	quiet
-	idle
-)
-
-func (m *member) open(ctx context.Context, network, target string) (_ net.Conn, err error) {
-	life, cancel := context.WithCancelCause(m.ctx)
-	f := &flow{member: m, ctx: life}
-	for began := time.Now(); f.claim == nil; {
-		f.claim = m.hub.streams.Take(quota.Owner{m.name(), "busy"}, func() { cancel(errCrowded) })
-		if f.claim == nil && (time.Since(began) >= placeWait || !host.Sleep(ctx, placeWait/20)) {
-			cancel(nil)
-			return nil, errCrowded
-		}
-	}
-	m.connections.Add(1)
-	f.end = sync.OnceFunc(func() {
-		cancel(nil)
-		f.claim.Close()
-		m.connections.Add(-1)
-	})
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	defer context.AfterFunc(life, giveUp)()
-	f.Conn, err = m.hub.Tunnel(tunnel.InGroup(ctx, m.group), network, target)
+func (m *member) open(ctx context.Context, network, target string) (net.Conn, error) {
+	conn, err := m.hub.places.dial(tunnel.InGroup(ctx, m.group), m.hub.Tunnel, m.name(), network, target)
 	if err != nil {
-		f.end()
 		return nil, err
 	}
-	go f.watch(idleAfter[network])
-	return f, nil
-}
-
-// watch ends with the flow.
-func (f *flow) watch(idleAfter time.Duration) {
-	for host.Sleep(f.ctx, idleAfter) {
-		if !f.state.CompareAndSwap(used, quiet) && f.state.CompareAndSwap(quiet, idle) {
-			f.claim.Move(quota.Owner{f.member.name(), quota.Idle})
-		}
-	}
-	if context.Cause(f.ctx) == errCrowded {
-		f.Abort()
-	}
+	life, cancel := context.WithCancel(m.ctx)
+	m.connections.Add(1)
+	return &flow{conn, m, life, sync.OnceFunc(func() {
+		cancel()
+		m.connections.Add(-1)
+	})}, nil
 }
 
 func (f *flow) Read(p []byte) (int, error) {
@@ -102,9 +51,6 @@ func (f *flow) Write(p []byte) (int, error) {
 func (f *flow) count(total *atomic.Int64, n int) {
 	total.Add(int64(n))
 	f.member.hub.ration.charge(&f.member.onLifeline, n)
-	if f.state.Swap(used) == idle {
-		f.claim.Move(quota.Owner{f.member.name(), "busy"})
-	}
 }
 
 func (f *flow) Close() error {

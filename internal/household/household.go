@@ -19,7 +19,7 @@ import (
 	"example.com/hopscotch/internal/proxy"
 )
 
-// MaxDevices leaves each a dozen connections when all are busy.
+// MaxDevices leaves each over a dozen connections when all are busy.
 const MaxDevices = 16
 
 var (
@@ -32,6 +32,7 @@ var (
 type House struct {
 	file     string
 	networks survey
+	places   *places
 
 	mu      sync.Mutex
 	saved   register
@@ -54,11 +55,18 @@ type Config struct {
 
 // Open reads the file, which need not exist. If it is damaged no device is carried, and every call says so.
 func Open(file string) *House {
-	h := &House{file: file, networks: survey{look: homeNetworks}}
+	h := &House{file: file, networks: survey{look: homeNetworks}, places: newPlaces()}
 	h.saved, h.damage = load(file)
 	h.unsaved = h.saved.checkStamps(file)
 	h.catchUp()
 	return h
+}
+
+// Share returns the tunnel as this machine's own programs should use it, so that they and the devices leave each other connections.
+func (h *House) Share(tunnel proxy.DialFunc) proxy.DialFunc {
+	return func(ctx context.Context, network, target string) (net.Conn, error) {
+		return h.places.dial(ctx, tunnel, machine, network, target)
+	}
 }
 
 // networkCheck is how often the machine's addresses are looked at.
@@ -70,6 +78,7 @@ func (h *House) Serve(ctx context.Context, cfg Config) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.config = cfg
+		h.noteAllowance()
 		h.reconcile()
 		h.catchUp()
 	}
@@ -77,6 +86,16 @@ func (h *House) Serve(ctx context.Context, cfg Config) {
 	for serve(&cfg); host.Sleep(ctx, networkCheck); {
 		serve(&cfg)
 	}
+}
+
+// noteAllowance is called with the lock held.
+func (h *House) noteAllowance() {
+	if h.config == nil {
+		return
+	}
+	before := h.saved.Lifeline
+	h.saved.Lifeline = before.with(h.config.LifelineLeft())
+	h.unsaved = h.unsaved || h.saved.Lifeline != before && len(h.saved.Devices) > 0
 }
 
 // catchUp tries again to save what a full disk has refused. It is called with the lock held.
@@ -99,6 +118,7 @@ func (h *House) commit(next register) error {
 // reconcile makes what is running agree with what is saved. It is called with the lock held.
 func (h *House) reconcile() {
 	carried := h.saved.without(func(e entry) bool { return e.standing != admitted }).Devices
+	h.places.share(h.config != nil && len(carried) > 0)
 	if h.config == nil || len(carried) == 0 {
 		if h.hub != nil {
 			h.hub.close()
@@ -107,8 +127,9 @@ func (h *House) reconcile() {
 		return
 	}
 	if h.hub == nil {
-		h.hub = newHub(h.saved.Key, h.saved.Port, *h.config, &h.networks)
+		h.hub = newHub(h.saved.Key, h.saved.Port, *h.config, &h.networks, h.places)
 	}
+	h.hub.ration.whole.Store(h.saved.Lifeline.Bytes)
 	wanted := slices.DeleteFunc(slices.Clone(h.networks.fresh()), func(n Network) bool {
 		return !slices.ContainsFunc(carried, func(e entry) bool { return e.At == n.Own() })
 	})

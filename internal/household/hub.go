@@ -14,7 +14,6 @@ import (
 	wireguard "golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun"
 
-	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel/mux"
 )
 
@@ -31,7 +30,7 @@ type hub struct {
 	wireguard *wireguard.Device
 	bind      *bind
 	tray      *tray
-	streams   *quota.Pool
+	places    *places
 	ration    *ration
 	events    chan tun.Event
 	stop      context.CancelFunc
@@ -42,9 +41,9 @@ type hub struct {
 	byAddress map[netip.Addr]*member
 }
 
-func newHub(private key, port uint16, cfg Config, networks *survey) *hub {
+func newHub(private key, port uint16, cfg Config, networks *survey, places *places) *hub {
 	h := &hub{
-		Config: cfg, bind: newBind(private.public(), port, cfg.Listen, networks), streams: quota.NewPool(maxStreams), ration: new(ration), events: make(chan tun.Event),
+		Config: cfg, bind: newBind(private.public(), port, cfg.Listen, networks), places: places, ration: new(ration), events: make(chan tun.Event),
 		members: map[key]*member{}, byAddress: map[netip.Addr]*member{},
 	}
 	h.tray = newTray(h.bind.sending)
@@ -121,7 +120,7 @@ func (h *hub) close() {
 
 // Write delivers packets from one device, which WireGuard has checked.
 func (h *hub) Write(packets [][]byte, offset int) (int, error) {
-	defer h.bind.receiving.leave(len(packets))
+	defer h.bind.receiving.reclaim(packets)
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	m := h.byAddress[sourceOf(packets[0][offset:])]
@@ -146,6 +145,7 @@ func sourceOf(packet []byte) netip.Addr {
 }
 
 func (h *hub) Read(bufs [][]byte, sizes []int, offset int) (int, error) {
+	h.bind.receiving.reclaim(bufs)
 	return h.tray.collect(bufs, sizes, offset)
 }
 

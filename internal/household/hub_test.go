@@ -24,7 +24,6 @@ import (
 	wireguard "golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun/netstack"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -76,16 +75,18 @@ type echo struct {
 	r      *io.PipeReader
 	w      *io.PipeWriter
 	closed func()
+	ended  *atomic.Bool
 }
 
 func (e *echo) AwaitRead()                       { e.in.Peek(1) }
+func (e *echo) Usage() (int64, bool)             { return 0, !e.ended.Load() }
 func (e *echo) Taken() int64                     { return 0 }
 func (e *echo) Read(p []byte) (int, error)       { return e.in.Read(p) }
 func (e *echo) Write(p []byte) (int, error)      { return e.w.Write(p) }
 func (e *echo) CloseWrite() error                { return e.w.Close() }
-func (e *echo) Abort()                           { e.w.CloseWithError(syscall.ECONNRESET) }
+func (e *echo) Abort()                           { e.ended.Store(true); e.w.CloseWithError(syscall.ECONNRESET) }
 func (e *echo) SetWriteDeadline(time.Time) error { return nil }
-func (e *echo) Close() error                     { e.closed(); return e.r.Close() }
+func (e *echo) Close() error                     { e.ended.Store(true); e.closed(); return e.r.Close() }
 
 func (h *home) dial(_ context.Context, _, target string) (net.Conn, error) {
 	h.dialled.Store(strings.TrimSuffix(target, tunnel.ConfirmSuffix), true)
@@ -95,7 +96,7 @@ func (h *home) dial(_ context.Context, _, target string) (net.Conn, error) {
 	if strings.HasSuffix(target, tunnel.ConfirmSuffix) {
 		from = io.MultiReader(strings.NewReader("\x00"), r)
 	}
-	return &echo{nil, bufio.NewReaderSize(from, 64<<10), r, w, sync.OnceFunc(func() { h.open.Add(-1) })}, nil
+	return &echo{nil, bufio.NewReaderSize(from, 64<<10), r, w, sync.OnceFunc(func() { h.open.Add(-1) }), new(atomic.Bool)}, nil
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {
@@ -218,20 +219,23 @@ func TestAStrangersPacketsDoNotHoldTheGate(t *testing.T) {
 	}
 }
 
+// The gate waits at every mostQueued packets that it takes to be inside. WireGuard does not tell when it drops a keep-alive.
 func TestADevicesEmptyPacketsDoNotHoldTheGate(t *testing.T) {
-	knownbug.Open(t, 3160, "the gate waits for")
-	const junk = mostQueued / 2
+	const junk, rounds = mostQueued / 8, 100
 	h := newHome(t)
 	p := h.addPhone("phone")
-	conn := must(p.connect(site))
-	for range junk {
-		p.hub.SendKeepalive()
+	conn, grown := must(p.connect(site)), int64(0)
+	for range rounds {
+		for range junk {
+			p.hub.SendKeepalive()
+		}
+		if err := echoes(conn, 100); err != nil {
+			t.Fatal(err)
+		}
+		grown += h.hub.bind.receiving.inside.Swap(0)
 	}
-	if err := echoes(conn, 100); err != nil {
-		t.Fatal(err)
-	}
-	if inside := h.hub.bind.receiving.inside.Load(); inside > junk/2 {
-		t.Errorf("the gate waits for %d", inside)
+	if grown > junk*rounds/2 {
+		t.Errorf("the gate waits for %d of %d", grown, junk*rounds)
 	}
 }
 
@@ -243,7 +247,7 @@ func TestADeviceWithManyConnectionsMakesRoomForAnother(t *testing.T) {
 		must(greedy.connect(site))
 	}
 	if _, err := greedy.connect(site); err == nil {
-		t.Error("it took one of its host's connections")
+		t.Error("it took more than there are")
 	}
 	var its []net.Conn
 	for range maxStreams/2 - 1 {
@@ -260,6 +264,48 @@ func TestADeviceWithManyConnectionsMakesRoomForAnother(t *testing.T) {
 		}
 	}
 	eventually(t, "the devices have no more than their streams", func() bool { return h.open.Load() <= maxStreams })
+}
+
+func TestTheMachineAndItsDevicesShareOnePool(t *testing.T) {
+	h := newHome(t)
+	var own []net.Conn
+	dial := func() error {
+		conn, err := h.Share(h.dial)(t.Context(), "tcp", site)
+		if err == nil {
+			own = append(own, conn)
+			t.Cleanup(func() { conn.Close() })
+		}
+		return err
+	}
+	for range 256 { // With no device, only the portal limits it.
+		must(0, dial())
+	}
+	for _, conn := range own[70:] {
+		conn.Close()
+	}
+	greedy, modest := h.addPhone("greedy"), h.addPhone("modest")
+	for range maxStreams - 70 {
+		must(greedy.connect(site))
+	}
+	if _, err := greedy.connect(site); err == nil {
+		t.Error("the machine's connections were not counted")
+	}
+	if err := echoes(must(modest.connect(site)), 100); err != nil {
+		t.Error(err)
+	}
+	own = own[:70]
+	for len(own) < 256 && dial() == nil {
+	}
+	if len(own) != (maxStreams-1)/2 {
+		t.Errorf("the machine got %d", len(own))
+	}
+	for range 40 {
+		must(modest.connect(site))
+	}
+	open := slices.DeleteFunc(own, func(conn net.Conn) bool { return conn.(*echo).ended.Load() })
+	if len(open) > maxStreams/2-19 {
+		t.Errorf("the machine kept %d", len(open))
+	}
 }
 
 func TestADeviceThatHasUsedItsShareOfTheLifelineWaitsForARelay(t *testing.T) {

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	week          = 7 * 24 * time.Hour // of a lifeline's allowance
+	day           = 24 * time.Hour
+	week          = 7 * day // of a lifeline's allowance
 	lifelineCheck = 100 * time.Millisecond
 )
 
@@ -21,7 +22,20 @@ const (
 type ration struct {
 	devices atomic.Int64
 	left    atomic.Int64 // 0 unless the tunnel runs through a lifeline
-	most    weekly       // that has been left
+	whole   atomic.Int64 // see [allowance]
+}
+
+// An allowance is the most that the lifeline has lately had left, since it does not tell the whole. It is saved with the devices.
+type allowance struct {
+	Bytes int64     `json:"bytes"`
+	Until time.Time `json:"until"` // a whole day, after the lifeline's week has ended
+}
+
+func (a allowance) with(left int64) allowance {
+	if left > 0 && (left >= a.Bytes || time.Now().After(a.Until) || time.Until(a.Until) > 2*week) {
+		return allowance{left, time.Now().Add(week + day).Truncate(day).UTC()}
+	}
+	return a
 }
 
 // A weekly is a number that returns to zero a week after it was first used.
@@ -59,6 +73,5 @@ func (r *ration) pauses(spent *weekly) bool {
 	if left == 0 {
 		return false
 	}
-	most := r.most.update(func(most int64) int64 { return max(most, left) })
-	return left <= most/4 || spent.update(func(same int64) int64 { return same })*r.devices.Load() >= left
+	return left <= r.whole.Load()/4 || spent.update(func(same int64) int64 { return same })*r.devices.Load() >= left
 }

@@ -19,12 +19,13 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// A register is all that is on the disk. It has no device's private key or address, and no time or count.
+// A register is all that is on the disk. It has no device's private key or address, and none of its times or counts.
 type register struct {
-	Key     key     `json:"private_key"`
-	Port    uint16  `json:"port"`
-	Devices []entry `json:"devices"`
-	Stamped bool    `json:"stamped"` // false in a list from a release that made no stamps
+	Key      key       `json:"private_key"`
+	Port     uint16    `json:"port"`
+	Devices  []entry   `json:"devices"`
+	Lifeline allowance `json:"lifeline,omitzero"`
+	Stamped  bool      `json:"stamped"` // false in a list from a release that made no stamps
 }
 
 type entry struct {

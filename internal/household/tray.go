@@ -88,7 +88,7 @@ const (
 
 // A gate bounds the packets that are within wireguard-go, in one direction. That gives each
 // 64 KiB, and would queue 1,024 batches. It does not tell which it drops, so those are taken for
-// dropped once none has come out for a while.
+// dropped once none has come out for a while, or once it uses their buffers again.
 type gate struct {
 	inside atomic.Int64
 	left   chan struct{}
@@ -103,6 +103,21 @@ func (g *gate) leave(packets int) {
 		g.inside.Store(0)
 	}
 	host.Wake(g.left)
+}
+
+// tagOf returns the last byte of the buffer that a packet is in, which no sound packet reaches. That is 1 while it counts as having been received.
+func tagOf(packet []byte) *byte { return &packet[:cap(packet)][cap(packet)-1] }
+
+// reclaim lets out the packets that were received into these buffers, unless they have left.
+func (g *gate) reclaim(buffers [][]byte) {
+	tagged := 0
+	for _, buffer := range buffers {
+		tagged += int(*tagOf(buffer))
+		*tagOf(buffer) = 0
+	}
+	if tagged > 0 {
+		g.leave(tagged)
+	}
 }
 
 // await returns once there is room for a batch.

@@ -38,6 +38,12 @@ func (c *datagramConn) Moved() <-chan struct{} { return Moved(c.Conn) }
 // Heard implements [Movable].
 func (c *datagramConn) Heard(ctx context.Context) bool { return Heard(ctx, c.Conn) }
 
+// Usage is that of its stream.
+func (c *datagramConn) Usage() (bytes int64, open bool) { return Usage(c.Conn) }
+
+// Abort is that of its stream.
+func (c *datagramConn) Abort() { Abort(c.Conn) }
+
 // Read consumes nothing until a datagram is whole, so it can be called again after a deadline.
 func (c *datagramConn) Read(p []byte) (int, error) {
 	c.reading.Lock()

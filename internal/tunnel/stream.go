@@ -99,6 +99,14 @@ func Heard(ctx context.Context, conn net.Conn) bool {
 	return ok && m.Heard(ctx)
 }
 
+// Usage returns a connection's [mux.Stream.Usage]. One that does not go through the tunnel is not open.
+func Usage(conn net.Conn) (bytes int64, open bool) {
+	if s, ok := conn.(interface{ Usage() (int64, bool) }); ok {
+		return s.Usage()
+	}
+	return 0, false
+}
+
 func (s *Stream) Read(p []byte) (int, error) {
 	n, err := s.Stream.Read(p)
 	return n, refusalIn(err)

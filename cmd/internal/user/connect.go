@@ -170,13 +170,20 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
-	server := proxy.Proxy{Dial: c.direct.Route(p.Host, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
+	house := c.house
+	if house == nil {
+		var closeHouse func()
+		house, closeHouse = keepHousehold(ctx, p)
+		defer closeHouse()
+	}
+	dial := house.Share(user.DialContext)
+	server := proxy.Proxy{Dial: c.direct.Route(p.Host, dial), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	server.Mistaken, server.Password, server.SparesLoopback = reporter.PrintError, password, true
 	server.Obstacle = func() string { return user.Status().Obstacle }
 	var parts []panel.Part // of the page, in order
 	if !c.tun && c.tor == nil {
 		forSites := server
-		forSites.Dial = c.direct.RouteAway(p.Host, user.DialContext)
+		forSites.Dial = c.direct.RouteAway(p.Host, dial)
 		browsers := browse.New(p.Dir, forSites)
 		defer browsers.Close()
 		parts = append(parts, browsers)
@@ -185,11 +192,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	updates, stopWatching := c.watchReleases(ctx, p, user)
 	defer stopWatching()
 	parts = append(parts, updates...)
-	house := c.house
-	if house == nil {
-		var closeHouse func()
-		house, closeHouse = keepHousehold(ctx, p)
-		defer closeHouse()
+	if c.house == nil {
 		parts = append(parts, household.NewPart(house))
 	}
 	defer carryHousehold(ctx, p, house, user)()
@@ -202,7 +205,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	stopped := ctx.Err
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.tun {
-		tasks.Go(func() error { return c.serveTUN(ctx, stopped, p, user, server.Refused) })
+		tasks.Go(func() error { return c.serveTUN(ctx, stopped, p, dial, server.Refused) })
 	} else {
 		tasks.Go(func() error { return yieldToTUN(ctx) })
 	}

@@ -9,12 +9,12 @@ import (
 	"os"
 	"time"
 
-	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/device"
 	"example.com/hopscotch/internal/device/capture"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/phrase"
+	"example.com/hopscotch/internal/proxy"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -151,7 +151,7 @@ func useOwnLine(h *host.Host) error {
 }
 
 // serveTUN carries the machine's traffic until ctx ends. It gives the network back only if the person has stopped it.
-func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.Process, user *client.Client, refused func(tunnel.Refusal)) error {
+func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.Process, dial proxy.DialFunc, refused func(tunnel.Refusal)) error {
 	wasOpen := capture.Abandoned() == capture.Nothing
 	tun, err := capture.Start(c.direct.Networks(), func(why error) { p.Log.Error(errUnsealed.Error(), "err", why) })
 	if err != nil {
@@ -173,7 +173,7 @@ func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.P
 	fmt.Println(l.Say("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back."))
 	fmt.Println(staysOffline + ": " + l.Repeat(wayBack) + ".")
 	err = device.Serve(ctx, tun, device.Config{
-		Tunnel: user.DialContext, Direct: &c.direct, Host: p.Host, NameServers: capture.NameServers, Refused: refused,
+		Tunnel: dial, Direct: &c.direct, Host: p.Host, NameServers: capture.NameServers, Refused: refused,
 	})
 	if err != nil || stopped() == nil || capture.ShuttingDown() {
 		p.Log.Error(errKeptOffline.Error())

@@ -31,6 +31,7 @@ type Stream struct {
 	closed, farClosed bool // likewise for Close
 	code, farCode     Reset
 	released          bool // the caller has closed it
+	carried           int64
 
 	out                 buffer
 	ahead               int   // written, and not yet credited
@@ -99,6 +100,7 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 	}
 	s.changeUnread(func() { n = s.in.read(p[:min(len(p), stepOf(s.window.size))]) })
 	s.noteRead(n)
+	s.carried += int64(n)
 	s.closeIfSpent()
 	s.mux.settle()
 	return n, nil
@@ -132,7 +134,7 @@ func (s *Stream) Write(p []byte) (written int, err error) {
 	for err = s.writeError(); err == nil; err = s.writeError() {
 		if n := min(len(p)-written, s.credit(), s.room()); n > 0 {
 			s.enqueue(p[written : written+n])
-			written += n
+			written, s.carried = written+n, s.carried+int64(n)
 		}
 		if written == len(p) {
 			break
@@ -231,6 +233,13 @@ func (s *Stream) Live() bool {
 }
 
 func (s *Stream) live() bool { return !s.closed && s.failure() == nil && !(s.ended && s.farEnded) }
+
+// Usage returns how many bytes have been read and written, and whether this end may still write.
+func (s *Stream) Usage() (bytes int64, open bool) {
+	s.mux.mu.Lock()
+	defer s.mux.mu.Unlock()
+	return s.carried, s.live() && !s.ended
+}
 
 // Backlog returns the most that an honest sender makes the stream hold, if it is read no more.
 func (s *Stream) Backlog() int {
