@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/proxy"
+
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -392,4 +394,42 @@ func TestADeviceThatIsRemovedOnAFullDiskStaysRemoved(t *testing.T) {
 	if list := h.devices(); len(list) != 1 || list[0].Name != "kept" || list[0].Unconfirmed {
 		t.Errorf("the list is %+v", list)
 	}
+}
+
+func TestAPhoneThatTakesAllItCanLeavesConnectionsToTheOthers(t *testing.T) {
+	tier.Slow(t)
+	h := newConnectedHome(t)
+	greedy, other := h.addPhone("greedy"), h.addPhone("other")
+	hold := func(count int, dial func() (net.Conn, error)) (held []net.Conn) {
+		for range count {
+			conn, err := dial()
+			if err != nil {
+				break
+			}
+			t.Cleanup(func() { conn.Close() })
+			conn.SetDeadline(time.Now().Add(patience))
+			io.WriteString(conn, "GET / HTTP/1.1\r\nHost: site\r\n\r\n")
+			if _, err := conn.Read(make([]byte, 1000)); err != nil {
+				break
+			}
+			held = append(held, conn)
+		}
+		return held
+	}
+	socks, _ := proxy.SOCKS5("tcp", h.socks, nil, dialerIn(h.inside))
+	own := hold(200, func() (net.Conn, error) { return socks.Dial("tcp", site4+":80") })
+	its := hold(200, func() (net.Conn, error) { return greedy.inside.dial(net.Dialer{}, "tcp", site4+":80") })
+	if len(own) != 200 || len(its) < 110 || len(its) > 128 {
+		t.Errorf("the computer got %d connections, and then the phone %d", len(own), len(its))
+	}
+	check(t, contains([]byte(other.curl("http://"+site4)), egress4))
+	if _, err := own[len(own)-1].Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("a connection that made room ended with %v", err)
+	}
+}
+
+type dialerIn namespace
+
+func (d dialerIn) Dial(network, addr string) (net.Conn, error) {
+	return namespace(d).dial(net.Dialer{}, network, addr)
 }

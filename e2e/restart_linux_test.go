@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -23,8 +22,7 @@ func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
 			t.Fatalf("%v: %v: %s", command, err, out)
 		}
 	}
-	terminate := func(state string) {
-		check(t, os.WriteFile(filepath.Join(disk, "state"), []byte(state+"\n"), 0o644))
+	terminate := func() { // A desktop may do so before systemd says that it is stopping.
 		r.Process.Signal(syscall.SIGTERM)
 		<-r.exited
 	}
@@ -33,7 +31,7 @@ func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
 		onMachine("sh", "-ec", `for unit in $(find /etc/systemd/system/*.wants -type l); do
 			systemd-analyze verify --man=no $unit; $(sed -n 's/^ExecStartPre=-//p' $unit); done`)
 	}
-	for _, end := range []func(){r.kill, func() { terminate("stopping") }} {
+	for _, end := range []func(){r.kill, terminate} {
 		r.capture(link)
 		r.awaitCarried()
 		end()
@@ -44,8 +42,8 @@ func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
 		check(t, contains(r.run("status", "--dir", t.TempDir()), "kept offline"))
 	}
 	for way, giveBack := range map[string]func(){
-		"a clean stop": func() { terminate("running") },
-		"tun-off":      func() { r.kill(); restart(); onMachine(binary(t, "connect"), "tun-off") },
+		"Ctrl-C":  r.stop,
+		"tun-off": func() { r.kill(); restart(); onMachine(binary(t, "connect"), "tun-off") },
 	} {
 		r.capture()
 		giveBack()
@@ -85,7 +83,7 @@ func withSystemd(c *country) (*resident, string) {
 	t := c.t
 	c.env = append(c.env, "HOPSCOTCH_OPEN_AFTER_RESTART=")
 	disk := t.TempDir()
-	shell(t, `cd "$1"; mkdir units sbin tools; printf '#!/bin/sh\ncat %s/state' "$1" >tools/systemctl; chmod +x tools/systemctl`, disk)
+	shell(t, `cd "$1"; mkdir units sbin tools; printf '#!/bin/sh\necho "$*" >>%s/asked; echo running' "$1" >tools/systemctl; chmod +x tools/systemctl`, disk)
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080", under: []string{"sh", "-ec", `
 		mount --bind "$0/units" /etc/systemd/system; mount --bind "$0/sbin" /usr/local/sbin
 		mount -t tmpfs none /run; mkdir -p /run/systemd/system; read self rest </proc/self/stat; mount --bind /proc/$self /proc/1
@@ -96,11 +94,19 @@ func withSystemd(c *country) (*resident, string) {
 // Nobody may come to rely on a tunnel that a restart would take away.
 func TestTheTUNDoesNotStartWhereARestartWouldOpenIt(t *testing.T) {
 	tier.Slow(t)
+	need(t, "script")
 	c, link := newWatchedCountry(t)
 	readOnly, _ := withSystemd(c)
 	readOnly.under = append(readOnly.under, "sh", "-ec", `mount -o remount,bind,ro /usr/local/sbin; exec "$@"`, "sh")
 	for name, r := range map[string]*resident{"no systemd": {country: c, name: "other", socks: "127.0.0.1:1080"}, "a read-only disk": readOnly} {
-		r.connect(link, "--tun")
+		command := slices.Concat(r.under, []string{"script", "--quiet", "--command", binary(t, "connect") + " connect --tun --dir " + filepath.Join(c.dir, r.name) + " " + link, "/dev/null"})
+		screen, _ := exec.Command("nsenter", c.on(c.inside, command...)...).CombinedOutput()
+		if check(t, contains(screen, "--open-after-restart")); contains(screen, "Every program") == nil {
+			t.Errorf("with %s it said %s", name, screen)
+		}
+		check(t, contains([]byte(r.curl("http://"+site4)), "10.0.0.2"))
+
+		r.connect(link, "--tun") // as a boot script does, whose refusal nobody reads
 		select {
 		case <-r.exited:
 		case <-time.After(patience):
@@ -109,7 +115,10 @@ func TestTheTUNDoesNotStartWhereARestartWouldOpenIt(t *testing.T) {
 		if check(t, contains(c.log(r.name), "--open-after-restart")); contains(c.log(r.name), "Every program") == nil || r.ProcessState.Success() {
 			t.Errorf("with %s it said %s", name, c.log(r.name))
 		}
-		check(t, contains([]byte(r.curl("http://"+site4)), "10.0.0.2"))
+		check(t, contains(c.log(r.name), "kept offline"))
+		if r.curl("--max-time", "2", "http://"+site4) == "10.0.0.2" {
+			t.Errorf("with %s a script's refusal has left the machine open", name)
+		}
 		r.capture(link, "--open-after-restart")
 		check(t, contains(c.log(r.name), "online without the tunnel"))
 		r.awaitCarried()
@@ -120,5 +129,38 @@ func TestTheTUNDoesNotStartWhereARestartWouldOpenIt(t *testing.T) {
 			t.Errorf("with %s a refusal has opened the machine", name)
 		}
 		r.run("tun-off")
+	}
+}
+
+func TestASignalOtherThanCtrlCLeavesTheMachineOffline(t *testing.T) {
+	tier.Slow(t)
+	c, link := newWatchedCountry(t)
+	r, _ := withSystemd(c)
+	r.capture(link)
+	r.Process.Signal(syscall.SIGTERM)
+	<-r.exited
+	if r.curl("--max-time", "2", "http://"+site4) == "10.0.0.2" {
+		t.Error("the machine is online without the tunnel")
+	}
+	r.capture()
+	r.stop()
+	check(t, contains([]byte(r.curl("http://"+site4)), "10.0.0.2"))
+}
+
+// systemd is imitated: the unit that it is asked to start is run.
+func TestALineThatIsAddedAfterAKillAndAReloadIsSealed(t *testing.T) {
+	tier.Slow(t)
+	c, link := newWatchedCountry(t)
+	r, disk := withSystemd(c)
+	r.capture(link)
+	check(t, contains(read(t, disk, "asked"), "start hopscotch-offline.service"))
+	c.daemon(c.inside, "unit", slices.Concat(r.under, []string{"sh", "-ec", `unit=/etc/systemd/system/hopscotch-offline.service
+		$(sed -n 's/^ExecStartPre=-//p' $unit); exec $(sed -n 's/^ExecStart=//p' $unit)`})...)
+	r.kill()
+	c.shell(c.inside, reloadFirewall)
+	r.addLine("second", "10.1.0", 50)
+	eventually(t, "the line is sealed", func() error { return contains(c.shell(c.inside, "tc filter show dev second egress"), "bpf") })
+	if r.curl("--max-time", "2", "--interface", "second", "http://"+site4) == "10.1.0.2" {
+		t.Error("the site saw the machine's own address")
 	}
 }

@@ -174,7 +174,7 @@ func TestAHandedOutFileConnectsAndUpdatesWhileTheDownloadSiteIsBlocked(t *testin
 		t.Fatal("the site is not blocked")
 	}
 
-	// The person only opens the file.
+	// The person only opens the file, and the first time presses Connect.
 	c.tool("handout", first, link, home)
 	shell(t, `cd "$1"; unzip -q hopscotch-linux-*.zip; test -s hopscotch-windows-amd64.exe`, home)
 	program := filepath.Join(home, "hopscotch")
@@ -185,7 +185,10 @@ func TestAHandedOutFileConnectsAndUpdatesWhileTheDownloadSiteIsBlocked(t *testin
 		r.process = c.daemon(c.inside, r.name, program)
 		r.awaitPass()
 	}
-	open()
+	r.process = c.daemon(c.inside, r.name, program)
+	r.onPage("", "вложена ссылка")
+	r.onPage("connect", "Подключено")
+	r.awaitPass()
 	identity := r.saved().Identity.Seed
 
 	t.Logf("the release has %d bytes", len(read(t, second)))

@@ -8,6 +8,7 @@ package household
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"net"
 	"net/netip"
@@ -272,8 +273,13 @@ func (h *House) List() ([]Device, error) {
 		return devices, h.damage
 	}
 	networks := h.networks.fresh()
+	var handshakes map[string]time.Time
+	if h.hub != nil {
+		handshakes = h.hub.handshakes()
+	}
 	for _, e := range h.saved.Devices {
 		d := Device{Name: e.Name, ID: e.Key.id(), Endpoint: netip.AddrPortFrom(e.At, h.saved.Port)}
+		d.LastSeen = handshakes[hex.EncodeToString(e.Key[:])]
 		d.Unconfirmed, d.Removing = e.standing == doubted, e.standing == barred
 		d.Stranded = !slices.ContainsFunc(networks, func(n Network) bool { return n.Own() == e.At })
 		if h.hub != nil && h.hub.members[e.Key] != nil {

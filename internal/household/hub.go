@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -99,6 +101,22 @@ func (h *hub) route(public key, m *member) {
 	h.members[public] = m
 	maps.DeleteFunc(h.byAddress, func(_ netip.Addr, m *member) bool { return m == nil })
 	maps.DeleteFunc(h.members, func(_ key, m *member) bool { return m == nil })
+}
+
+// handshakes returns when each device last completed one, by its key in hexadecimal. A device that is idle sends nothing else.
+func (h *hub) handshakes() map[string]time.Time {
+	text, _ := h.wireguard.IpcGet()
+	last, device := map[string]time.Time{}, ""
+	for line := range strings.FieldsSeq(text) {
+		name, value, _ := strings.Cut(line, "=")
+		if name == "public_key" {
+			device = value
+		}
+		if seconds, _ := strconv.ParseInt(value, 10, 64); name == "last_handshake_time_sec" && seconds > 0 {
+			last[device] = time.Unix(seconds, 0)
+		}
+	}
+	return last
 }
 
 // listen has a socket on each of these networks, and on no other.

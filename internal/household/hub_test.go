@@ -381,3 +381,9 @@ func TestNothingIsSentToADeviceThatWasLastHeardOnAnotherNetwork(t *testing.T) {
 		t.Error("once it is heard: ", err)
 	}
 }
+
+func TestADeviceThatOnlyShakesHandsIsSeen(t *testing.T) {
+	h := newHome(t)
+	h.addPhone("phone").hub.SendKeepalive()
+	eventually(t, "it is seen", func() bool { return !must(h.List())[0].LastSeen.IsZero() })
+}

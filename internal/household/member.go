@@ -73,7 +73,7 @@ func (m *member) dial(ctx context.Context, network, target string) (net.Conn, er
 }
 
 func (m *member) describe(d *Device) {
-	if seen := m.lastSeen.Load(); seen != 0 {
+	if seen := m.lastSeen.Load(); seen != 0 && time.Unix(0, seen).After(d.LastSeen) {
 		d.LastSeen = time.Unix(0, seen)
 	}
 	d.Received, d.Sent, d.Connections = m.received.Load(), m.sent.Load(), int(m.connections.Load())

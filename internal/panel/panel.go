@@ -39,12 +39,21 @@ type Choice struct {
 	OverDNS bool
 }
 
+// An Origin is what the program knows without a link from the person.
+type Origin struct {
+	Network    string // in hexadecimal, or empty
+	Handed     bool   // that came with the program, and has never been reached
+	PublicLink string // to that network, if it came with the program and the person now uses a private relay
+}
+
 // A Panel is safe for concurrent use.
 type Panel struct {
 	// Run runs a client and its proxy until ctx ends. It calls started once both exist.
 	Run  func(ctx context.Context, c Choice, started func(c Client, proxy string, parts ...Part)) error
 	Quit func()
 	Now  func() time.Time
+	// Origin, if not nil, is called several times a second.
+	Origin func() Origin
 	// Lasting parts are on the page whether or not a client runs, after the client's own.
 	Lasting []Part
 
@@ -79,6 +88,7 @@ const (
 	showAgain  = "again"
 	dismiss    = "dismiss"
 	quit       = "quit"
+	goPublic   = "public"
 )
 
 // Press does what a form asks. A button of a page that is out of date, or one that is pressed twice, does nothing.
@@ -93,6 +103,8 @@ func (p *Panel) Press(form url.Values) {
 		p.connect(Choice{Link: strings.TrimSpace(form.Get("text"))})
 	case button == overDNS && s.client != nil && s.client.Status().OfferDNS:
 		p.connect(Choice{Link: s.link, OverDNS: true})
+	case button == goPublic && s.client == nil:
+		p.connect(Choice{Link: p.origin().PublicLink})
 	case button == disconnect && s.client != nil:
 		if s.client.Status().Phase == client.Connected { // The link has done its work, and may be a secret.
 			p.update(func() { p.link = "" })
@@ -122,6 +134,13 @@ func (p *Panel) pressParts(parts []Part, form url.Values) {
 	p.update(func() { p.err = err })
 }
 
+func (p *Panel) origin() Origin {
+	if p.Origin == nil {
+		return Origin{}
+	}
+	return p.Origin()
+}
+
 // Watch returns the panel of a client that a command has started. It has only its parts' buttons.
 func Watch(now func() time.Time, c Client, proxy string, parts ...Part) *Panel {
 	return &Panel{Now: now, state: state{client: c, proxy: proxy, parts: parts}}
@@ -145,7 +164,7 @@ func (p *Panel) connect(c Choice) {
 	p.disconnect()
 	network := ""
 	if link, err := record.ParseUserLink(c.Link); err == nil {
-		network = link.Network.String()[:32]
+		network = link.Network.String()
 	}
 	p.update(func() { p.link, p.network, p.err = c.Link, network, nil })
 	started := make(chan struct{})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,5 +87,29 @@ func TestDNSIsUsedOnlyOnceOfferedAndOnlyUntilDisconnecting(t *testing.T) {
 	r.press("", overDNS, disconnect, connect)
 	if want := [3]Choice{{"link", false}, {"link", true}, {}}; len(r.runs) != 3 || [3]Choice(r.runs) != want || r.running != 1 {
 		t.Errorf("%d still run, of %v", r.running, r.runs)
+	}
+}
+
+func TestAHandedOutNetworkIsNamedFirstAndAPrivateRelayCanBeLeft(t *testing.T) {
+	r := newRig(t)
+	origin := Origin{Network: "abc123", Handed: true}
+	r.Origin = func() Origin { return origin }
+	if page := r.Page(phrase.English); !strings.Contains(page.Text[0], "abc123") {
+		t.Errorf("%+v", page)
+	}
+	origin = Origin{Network: "abc123", PublicLink: "public link"}
+	r.press("", r.Page(phrase.English).Buttons[1].Name)
+	if page := r.Page(phrase.English); r.runs[0].Link != "public link" || page.Figures[0].Value != "abc123" {
+		t.Errorf("it ran %v, and shows %+v", r.runs, page)
+	}
+}
+
+func TestQuitIsOfferedWhileConnectedAndIsNoFailure(t *testing.T) {
+	r := newRig(t)
+	r.Quit = func() {}
+	r.press("", connect)
+	r.press("", r.Page(phrase.English).Buttons[1].Name)
+	if page := r.Page(phrase.English); !page.Last {
+		t.Errorf("%+v", page)
 	}
 }

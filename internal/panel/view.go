@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,16 +20,14 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 	switch {
 	case s.closed:
 		page.Headline = l.Say("Hopscotch has stopped. You can close this page.")
+		page.Last = true
 		return page
 	case p.Run == nil:
 		page = progress.Page(l, s.client.Status(), s.proxy, p.Now())
 	case s.client != nil:
-		page = s.runningPage(l, p.Now())
+		page = s.runningPage(l, p.Now(), p.origin())
 	default:
-		page.Headline = l.Say("Not connected.")
-		page.Field = &statuspage.Field{Text: s.link, Label: l.Say("Paste your link or invitation here. If you have connected before, you can leave this empty.")}
-		page.AddButton(connect, l.Say("Connect"))
-		page.AddButton(quit, l.Say("Quit"))
+		page = s.idlePage(l, p.origin())
 	}
 	page.Sections = append(page.Sections, s.invitationSection(l)...)
 	for _, part := range slices.Concat(s.parts, p.Lasting) {
@@ -40,17 +39,41 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 	return page
 }
 
-func (s state) runningPage(l phrase.Language, now time.Time) statuspage.Page {
+// shortName is as much of a network's as people compare.
+func shortName(network string) string { return network[:min(32, len(network))] }
+
+func (s state) idlePage(l phrase.Language, origin Origin) statuspage.Page {
+	page := progress.Frame(l)
+	page.Headline = l.Say("Not connected.")
+	page.Field = &statuspage.Field{Text: s.link, Label: l.Say("Paste your link or invitation here. If you have connected before, you can leave this empty.")}
+	if origin.Handed {
+		page.Text = []string{
+			l.Say("This file came with a link to the network %s.", shortName(origin.Network)),
+			l.Say("That network will see your address and the sites that you visit, and anyone can make such a file. Press Connect only if you trust whoever gave it to you, or know that name from elsewhere."),
+		}
+		page.Field.Label = l.Say("Or paste another link or invitation here.")
+	}
+	page.AddButton(connect, l.Say("Connect"))
+	if origin.PublicLink != "" {
+		page.AddButton(goPublic, l.Say("Connect without the private relay"))
+	}
+	page.AddButton(quit, l.Say("Quit"))
+	return page
+}
+
+func (s state) runningPage(l phrase.Language, now time.Time, origin Origin) statuspage.Page {
 	status := s.client.Status()
 	offerDNS := status.OfferDNS
 	status.OfferDNS = false // Here a button takes the place of the flag.
 	page := progress.Page(l, status, s.proxy, now)
-	if s.network != "" { // A link to a network that the censor runs passes every other check.
-		page.Figures = append(page.Figures, statuspage.Figure{
-			Label: l.Say("Network"), Value: s.network, Note: l.Say("Check that this is the network that you meant to join."),
+	if network := cmp.Or(s.network, origin.Network); network != "" { // A link to a network that the censor runs passes every other check.
+		page.Figures = slices.Insert(page.Figures, 0, statuspage.Figure{
+			Label: l.Say("Network"), Value: shortName(network), Note: l.Say("Check that this is the network that you meant to join."),
 		})
 	}
+	page.Footer = l.Say("Closing this page leaves Hopscotch running.") + " " + page.Footer
 	page.AddButton(disconnect, l.Say("Disconnect"))
+	page.AddButton(quit, l.Say("Quit"))
 	if !s.awaited && s.invitation.link == "" {
 		if status.Phase == client.Connected && !status.Private {
 			page.AddButton(invite, l.Say("Invite a friend"))

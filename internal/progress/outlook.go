@@ -2,6 +2,7 @@ package progress
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/hopscotch/client"
@@ -18,7 +19,7 @@ func isCutOff(s client.Status, now time.Time) bool {
 // outlook says what a person without a relay can expect.
 func outlook(l phrase.Language, s client.Status, now time.Time) []string {
 	lines := expectedWait(l, s, now)
-	if s.LifelineMB > 0 {
+	if s.LifelineMB > 0 && !s.LifelineSilent {
 		lines = append(lines, l.Say("You have about %d MB left on the lifeline. Video and downloads use that up in minutes.", s.LifelineMB))
 	}
 	return lines
@@ -37,6 +38,8 @@ func expectedWait(l phrase.Language, s client.Status, now time.Time) []string {
 	switch {
 	case s.Phase == client.Solving || s.TooOld: // The headline or a warning says what to expect.
 		return lines
+	case s.Private && strings.Contains(s.Reason, "revoked"): // So the network has answered.
+		return append(lines, l.Say("Hopscotch keeps trying by itself. If this lasts, ask your friend whether their relay is on, and whether it has a new link."))
 	case s.Private || lasted >= timing.DoubtBound+timing.Minute:
 		return append(lines, l.Say("There is no telling how long this will last. Hopscotch keeps trying by itself. Check that this computer is online, or try another network."))
 	case lasted >= timing.Minute:
@@ -74,7 +77,7 @@ func explainSpares(l phrase.Language, s client.Status) string {
 	case s.TooOld:
 		return l.Say("This version is too old to earn or spend them.")
 	case s.Spares > 0:
-		return l.Say("Each can replace a blocked relay with no wait for a puzzle, or invite a friend.")
+		return l.Say("Each can replace a blocked relay with no wait for a puzzle.")
 	}
 	return l.Say("That is normal at first, and after one is spent. Leave Hopscotch connected, and it earns one by solving a puzzle in the background.")
 }

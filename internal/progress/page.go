@@ -1,6 +1,9 @@
 package progress
 
 import (
+	"fmt"
+	"net/netip"
+	"strings"
 	"time"
 
 	"example.com/hopscotch/client"
@@ -24,14 +27,27 @@ func Page(l phrase.Language, s client.Status, socks string, now time.Time) statu
 	switch { // In an outage the details change every second, so the headline says only what the person can do.
 	case s.Phase == client.Connected:
 		p.Mood = statuspage.Working
-	case s.Lifeline:
+	case s.Lifeline && !s.LifelineSilent:
 		p.Headline, p.Text = l.Say("You can browse, but slowly."), append([]string{p.Headline}, p.Text...)
-	case isCutOff(s, now):
+	case isCutOff(s, now) || s.LifelineSilent:
 		p.Mood, p.Headline, p.Text = statuspage.Failing, l.Say("Cut off. Hopscotch is reconnecting."), append([]string{p.Headline}, p.Text...)
 	}
+	here, others := proxyAddress(l, socks)
 	p.Figures = append(reserves(l, s), statuspage.Figure{
-		Label: l.Say("Proxy"), Value: socks,
-		Note: l.Say("Give this to other apps as an HTTP proxy. Do not put it in a browser's settings: sites could still read your address."),
+		Label: l.Say("Proxy"), Value: here,
+		Note: strings.TrimSpace(l.Say("Give this to other apps as an HTTP proxy. Do not put it in a browser's settings: sites could still read your address.") + " " + others),
 	})
 	return p
+}
+
+// proxyAddress returns where this machine's apps reach a proxy that listens at socks, and what other machines need, if they can.
+func proxyAddress(l phrase.Language, socks string) (here, others string) {
+	at, err := netip.ParseAddrPort(socks)
+	if err != nil || at.Addr().IsLoopback() {
+		return socks, ""
+	}
+	if at.Addr().IsUnspecified() {
+		socks = fmt.Sprint("127.0.0.1:", at.Port())
+	}
+	return socks, l.Say("Other machines use this one's address on your network, and the password in the file proxy-password, in Hopscotch's folder.")
 }

@@ -30,7 +30,8 @@ func (r Report) String() string { return r.In(phrase.English) }
 func (r Report) In(l phrase.Language) string {
 	now := time.Now()
 	lines := append([]string{describe(l, r.Status, now)}, outlook(l, r.Status, now)...)
-	lines = append(lines, l.Say("SOCKS5 and HTTP proxy on %s", r.SOCKS))
+	here, others := proxyAddress(l, r.SOCKS)
+	lines = append(lines, strings.TrimSpace(l.Say("SOCKS5 and HTTP proxy on %s", here)+"\n"+others))
 	for _, f := range reserves(l, r.Status) {
 		lines = append(lines, fmt.Sprintf("%s: %s%s", f.Label, l.Say("%s. ", f.Value), f.Note))
 	}

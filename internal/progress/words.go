@@ -76,7 +76,9 @@ func warnings(l phrase.Language, s client.Status) (list []string) {
 	if s.SaveError != "" {
 		list = append(list, l.Say("Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? (%s)", s.SaveError))
 	}
-	if s.Lifeline {
+	if s.LifelineSilent {
+		list = append(list, l.Say("The lifeline does not answer either, so nothing loads just now."))
+	} else if s.Lifeline {
 		list = append(list, l.Say("You are on the lifeline until you have a relay again. It is slow, and you may use only so much of it."))
 	} else if s.NoLifeline != "" {
 		list = append(list, l.Say("The lifeline cannot carry you meanwhile: %s.", l.Repeat(s.NoLifeline)))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/hopscotch/internal/phrase"
@@ -15,10 +16,13 @@ func (r *relay) page(l phrase.Language) statuspage.Page {
 	p := statuspage.Page{
 		Language: &l,
 		Title:    l.Say("Hopscotch relay"),
-		Text:     []string{l.Say("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2006-01-02 15:04"), l.Repeat(status.Reason))},
+		Text:     []string{l.Say("State: %s, since %s. Why: %s.", stateName(l, status.State), status.Since.Local().Format("2006-01-02 15:04"), l.Repeat(status.Reason))},
 		Footer:   l.Say("People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept."),
 	}
 	p.Mood, p.Headline = headline(l, status.State, people)
+	if status.State == Unreachable && l.Tag != phrase.English.Tag { // The reason has a number in it, and so stays in English.
+		p.Text = append(p.Text, l.Say("Allow that port in your firewall, and forward it to this machine in your router. If the outside address or port differs, give it with --advertise."))
+	}
 	if status.State == Serving && people == 0 {
 		p.Text = append(p.Text, l.Say("That is usual: people connect only while they are using the internet. If they cannot reach this "+
 			"relay and move to others, this page will say so."))
@@ -30,7 +34,7 @@ func (r *relay) page(l phrase.Language) statuspage.Page {
 	}
 	p.Figures = []statuspage.Figure{
 		{Label: l.Say("People now"), Value: fmt.Sprint(people), Note: l.Say("most at once today: %d", today.People)},
-		{Label: l.Say("Carried today"), Value: statuspage.Bytes(today.Bytes), Note: l.Say("by UTC")},
+		{Label: l.Say("Carried today"), Value: statuspage.Bytes(today.Bytes), Note: l.Say("by UTC, with padding and headers. Your line carries it twice: in, and out again")},
 		{Label: l.Say("Carried this month"), Value: statuspage.Bytes(r.meter.carried()), Note: monthly},
 	}
 	helped := statuspage.Chart{Title: l.Say("Most people at once, each day"), Format: func(n int64) string { return fmt.Sprint(n) }}
@@ -61,5 +65,12 @@ func headline(l phrase.Language, state State, people int64) (statuspage.Mood, st
 	case state == Reserve:
 		return statuspage.Working, l.Say("Idle: ready, in reserve")
 	}
-	return statuspage.Waiting, l.Say("Idle: %s", state)
+	return statuspage.Waiting, l.Say("Idle: %s", stateName(l, state))
+}
+
+func stateName(l phrase.Language, state State) string {
+	return cmp.Or(map[State]string{
+		Connecting: l.Say("connecting"), Unreachable: l.Say("unreachable"), Probation: l.Say("probation"), Reserve: l.Say("reserve"), Serving: l.Say("serving"),
+		Unlisted: l.Say("unlisted"), Blocked: l.Say("blocked"), Resting: l.Say("resting"), Stopped: l.Say("stopped"),
+	}[state], string(state))
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"html"
+	"net/http"
+	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/pkg/browser"
@@ -42,4 +45,18 @@ func Open(ctx context.Context, dir string) error {
 	case <-ctx.Done():
 	}
 	return err
+}
+
+// Press presses a button on the page of the process that runs in dir. The caller must see for itself whether that has worked.
+func Press(ctx context.Context, dir, button string) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(dir), strings.NewReader(url.Values{"do": {button}}.Encode()))
+	if err != nil {
+		return
+	}
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	if answer, err := new(http.Transport).RoundTrip(request); err == nil { // It heeds no proxy.
+		answer.Body.Close()
+	}
 }

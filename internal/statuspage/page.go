@@ -21,6 +21,7 @@ type Page struct {
 	Figures  []Figure
 	Charts   []Chart
 	Footer   string
+	Last     bool // the program is ending, as the person asked
 
 	Language *phrase.Language // if not nil, the page offers the others
 }

@@ -49,12 +49,13 @@ async function load(request) {
 		failures = 0;
 	} catch (error) {
 		// A browser drops a request when the machine changes networks, so one failure proves nothing.
-		if (++failures > 1 || error.name == "TimeoutError") document.body.className = "ended";
+		if ((++failures > 1 || error.name == "TimeoutError") && document.body.dataset.last != "true") document.body.className = "ended";
 	}
 	return failures == 0;
 }
 
 async function follow() {
+	if (document.body.dataset.last == "true") return;
 	if (!document.hidden) await load();
 	setTimeout(follow, [gap, gap / 2][failures] ?? 4 * gap);
 }
@@ -71,6 +72,7 @@ document.addEventListener("submit", async event => {
 	pressing.delete(button);
 	const error = document.querySelector("#error, .error");
 	(error ?? sections().find(section => !before.includes(section)))?.scrollIntoView({block: "nearest"});
+	if (document.activeElement == document.body) document.querySelector("main h1").focus({preventScroll: true}); // The button has gone.
 	if (!error && answered && field?.isConnected && field.value == text) form.reset();
 });
 
@@ -89,6 +91,6 @@ document.addEventListener("click", event => {
 		load();
 	} else if (target.matches(".copy")) {
 		target.form.elements.text.select();
-		document.execCommand("copy");
+		if (document.execCommand("copy")) target.nextElementSibling.animate({visibility: ["visible", "visible"]}, 3000);
 	}
 });

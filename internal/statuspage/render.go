@@ -51,7 +51,7 @@ func (p Page) render(out io.Writer, run string) {
 	if l.Tag != phrase.English.Tag {
 		notice = l.Say("This is a machine translation, and may have mistakes.")
 	}
-	w.write(`<body data-run="%s"><header>%s<span>%s</span><nav>`, run, p.Title, notice) // A <title> would be kept in the browser's history.
+	w.write(`<body data-run="%s" data-last="%v"><header>%s<span>%s</span><nav>`, run, p.Last, p.Title, notice) // A <title> would be kept in the browser's history.
 	if p.Language != nil {
 		for _, other := range phrase.Languages {
 			w.write(`<a lang="%s" href="?lang=%[1]s">%s</a>`, other.Tag, other.Name)
@@ -82,8 +82,10 @@ func (p Page) render(out io.Writer, run string) {
 
 func (w writer) section(s Section, level int) {
 	w.write(`<section id="%s" class="%s"><form method="post" autocomplete="off">`, s.ID, s.Mood)
-	if s.Heading != "" {
-		w.write(`<h%v>%s</h%[1]v>`, level, s.Heading)
+	if level == 1 {
+		w.write(`<h1 aria-live="polite" tabindex="-1">%s</h1>`, s.Heading)
+	} else if s.Heading != "" {
+		w.write(`<h2>%s</h2>`, s.Heading)
 	}
 	for _, text := range s.Text {
 		w.write(`<p>%s</p>`, text)
@@ -94,7 +96,7 @@ func (w writer) section(s Section, level int) {
 		w.write(`<label>%s<input name="text" dir="auto" spellcheck="false" value="%s"></label>`, f.Label, f.Text)
 	case f.ReadOnly:
 		w.write(`<label>%s<textarea name="text" rows="4" dir="ltr" spellcheck="false" translate="no" readonly>%s</textarea></label>`, f.Label, f.Text)
-		w.write(`<p><button type="button" class="copy">%s</button></p>`, w.language.Say("Copy"))
+		w.write(`<p><button type="button" class="copy">%s</button> <span class="copied" role="status">%s</span></p>`, w.language.Say("Copy"), w.language.Say("Copied."))
 	default:
 		w.write(`<label>%s<textarea name="text" rows="6" dir="ltr" spellcheck="false" translate="no" autofocus>%s</textarea></label>`, f.Label, f.Text)
 	}

@@ -274,3 +274,25 @@ func TestASlowCallToALifelineIsNotGivenUpForTheNext(t *testing.T) {
 		staysOnline(w, p, 10*time.Second)
 	})
 }
+
+func TestALifelineThatHasGoneSilentIsNotSaidToCarry(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Lifelines: 1}, func(w *testbed.World) {
+		p := w.People[0]
+		w.Members.Kill()
+		w.Block(p.Relay())
+		p.AwaitPage(lifelineWithin)
+		carries := func() bool { s := p.Client.Status(); return s.Lifeline && !s.LifelineSilent }
+		if time.Sleep(5 * time.Second); !carries() {
+			w.T.Errorf("while pages load, the status is %+v", p.Client.Status())
+		}
+		w.Block(w.Lifelines[0])
+		began := time.Now()
+		for carries() && time.Since(began) < time.Minute {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if w.T.Log("it said so after ", time.Since(began)); time.Since(began) > 10*time.Second {
+			w.T.Error("that is too late")
+		}
+	})
+}

@@ -390,6 +390,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4380](4380-a-removed-phone-came-back.md) A removed phone came back, after a full disk or from a backup.
 - [4101](4101-a-listed-name-led-home.md) A listed name led the protected browser to the machine's own ports.
 - [4102](4102-the-browser-left-its-cache.md) Chromium left a dated cache of each window, and under one policy the pages (and 4305).
+- [4100](4100-one-pool-of-connections.md) One phone took every connection; a restart gave away the lifeline's last quarter (4107); keep-alives stopped the other phones (3160).
+- [4376](4376-a-handed-out-link.md) A handed-out file connected unasked, ignored a newer one (4105), and hid its link from `doctor` (4106).
+- [4502](4502-what-the-page-said.md) "You can browse" while nothing loaded, and other untrue or missing words.
+- [2461](2461-tun-opened-in-plain-use.md) `--tun` opened the machine at a shutdown, in a boot script (4381), and for a new interface (4382).
+- [4960](4960-what-is-left-on-the-users-machine.md) Why 2141, 1779, 2460, 4383, 4385 and 4403 are still open.
 
 ## Bugs found from ec0de8b0 on
 

@@ -24,6 +24,8 @@ type Status struct {
 	// a relay again. The phase and its reason say why it has none, and are never Connected.
 	Lifeline   bool   `json:"lifeline,omitempty"`
 	NoLifeline string `json:"no_lifeline,omitempty"` // why one has turned the client away
+	// LifelineSilent goes with Lifeline, and says that nothing loads, since its answer is overdue.
+	LifelineSilent bool `json:"lifeline_silent,omitempty"`
 	// LifelineMB is about how many megabytes the lifeline in use will still carry for this person, before its allowance
 	// for the week or its budget for the day runs out. It is 0 while Lifeline is not set.
 	LifelineMB int `json:"lifeline_mb,omitempty"`
@@ -90,7 +92,7 @@ func (c *Client) currentStatus() Status {
 	}
 	s.Lifeline, s.NoLifeline, s.PuzzleNext = c.view.Lifeline, c.view.NoLifeline, c.puzzleTime()
 	if s.Lifeline {
-		s.LifelineMB = c.lifelineMB
+		s.LifelineMB, s.LifelineSilent = c.lifelineMB, c.view.LifelineSilent
 	}
 	switch {
 	case s.Phase == machine.Connected:

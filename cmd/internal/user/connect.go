@@ -55,8 +55,8 @@ if it is another site's page that loads them. A network matches only programs
 that ask for an address, since no name is resolved to check it.
 
 With --tun, on Linux and as root, every program's TCP, UDP and DNS goes through
-the tunnel, with no proxy to set. If it is killed the machine stays offline, until
-it is started again or you run "hopscotch tun-off". Your own network is reached
+the tunnel, with no proxy to set. Unless you end it with Ctrl-C the machine stays offline,
+until it is started again or you run "hopscotch tun-off". Your own network is reached
 only if --direct lists it. It needs systemd, to stay offline after a restart too.
 
 It is also a pluggable transport. In torrc:
@@ -75,7 +75,7 @@ It is also a pluggable transport. In torrc:
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
 			if c.link = cmp.Or(fs.Arg(0), *link); !pt.Managed(os.Getenv) {
-				return run(ctx)
+				return c.shutUnattended(ctx, run(ctx))
 			}
 			if c.tor, err = pt.Greet(os.Getenv, os.Stdout); err != nil {
 				return err
@@ -132,7 +132,8 @@ func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir,
 
 func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	tunnel.LimitMemory()
-	c.link = cmp.Or(c.link, handedLink(p.Dir))
+	c.link = linkFor(p.Dir, c.link)
+	noteRunningLink(p.Dir)
 	if c.tor != nil && !p.Host.Bind.Is6() {
 		p.Host.Bind6 = c.tor.Bind6
 	}
@@ -160,7 +161,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	}
 	user, err := client.New(cfg)
 	if err != nil {
-		return err
+		return explainOtherNetwork(err, p.Dir, c.link)
 	}
 	defer func() { err = cmp.Or(user.Close(), err) }()
 	p.Metrics.Check("tunnel", func() error {
@@ -202,10 +203,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		page := panel.Watch(p.Host.Now, user, ln.Addr().String(), parts...)
 		defer statuspage.Serve(p.Dir, page.Page, page.Press)()
 	}
-	stopped := ctx.Err
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.tun {
-		tasks.Go(func() error { return c.serveTUN(ctx, stopped, p, dial, server.Refused) })
+		tasks.Go(func() error { return c.serveTUN(ctx, p, dial, server.Refused) })
 	} else {
 		tasks.Go(func() error { return yieldToTUN(ctx) })
 	}
@@ -219,6 +219,15 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	go user.Connect(ctx) // It returns once the client is connected or closed.
 	reporter.Run(ctx, p.Host.Now)
 	return tasks.Wait()
+}
+
+// explainOtherNetwork adds to a client's error how to keep a second network, if the link is for one.
+func explainOtherNetwork(err error, dir, text string) error {
+	link, unparsed := record.ParseUserLink(text)
+	if joined, _, _ := client.Joined(clientStore(dir)); unparsed != nil || joined == "" || joined == link.Network.String() {
+		return err
+	}
+	return fmt.Errorf("%w\n%s: %s", err, "Give another with --dir or, to forget the first network and its vouchers, quit and delete this folder", dir)
 }
 
 // announce tells Tor or the person where the proxy listens.

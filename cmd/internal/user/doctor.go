@@ -16,8 +16,8 @@ var doctorCommand = cli.Command{
 	Arg:     "[LINK]",
 	Summary: "find the step at which getting online fails",
 	Help: `Tries each step that "hopscotch connect" takes, also while that is running, and says which
-fails. It needs the link only if you have never connected. It solves no puzzle, and changes
-nothing. It exits with 1 if it found no way online.
+fails. It needs the link only if you have never connected, and none came with the program.
+It solves no puzzle, and changes nothing. It exits with 1 if it found no way online.
 
 What it prints has no address, name or secret, so you can send it to whoever helps you.
 It does show that you use Hopscotch.`,
@@ -31,7 +31,7 @@ It does show that you use Hopscotch.`,
 				return err
 			}
 			cfg := clientConfig(client.ReadOnly(clientStore(*dir)), h)
-			cfg.Link = cmp.Or(fs.Arg(0), *link)
+			cfg.Link = linkFor(*dir, cmp.Or(fs.Arg(0), *link))
 			if cfg.OverDNS, err = overDNS.resolver(h); err != nil {
 				return err
 			}

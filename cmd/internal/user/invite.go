@@ -43,6 +43,11 @@ That can take hours, and counts towards the --puzzle-cap that you need if you ar
 			if *again {
 				return showAgain(*dir, h, show)
 			}
+			if report, err := progress.ReadReport(*dir); err == nil && !report.Running {
+				if err := pressConnect(*dir); err != nil {
+					return err
+				}
+			}
 			fmt.Fprintln(os.Stderr, "Taking a spare voucher. If there is no new one, a puzzle must be solved first.")
 			invite := askRunningClient
 			if !cli.DirInUse(*dir) {

@@ -16,16 +16,23 @@ var pageCommand = cli.Command{
 	Name:    "page",
 	Summary: "open a page in your browser, to connect, browse and invite a friend",
 	Help: `This is what "hopscotch" does with no command. It stays disconnected until you press
-Connect, unless it was handed out with a link, and then runs as "hopscotch connect" does. If a client
-is already running in --dir, its page is opened instead.
+Connect, and then runs as "hopscotch connect" does. One that was handed out with a link asks only
+the first time. If a client is already running in --dir, its page is opened instead.
 
 The page's address is a secret: whoever on this machine has it can press the buttons.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		run := fs.Process("client", declareConnection(fs).runPanel)
 		return func(ctx context.Context) error {
-			if dir := fs.Lookup("dir").Value.String(); cli.DirInUse(dir) && statuspage.URL(dir) != "" {
+			dir := fs.Lookup("dir").Value.String()
+			if !cli.DirInUse(dir) || statuspage.URL(dir) == "" {
+				return run(ctx)
+			}
+			if !couldDoBetter(dir) {
 				showPage(ctx, dir)
 				return nil
+			}
+			if err := takeOver(ctx, dir); err != nil {
+				return err
 			}
 			return run(ctx)
 		}
@@ -39,6 +46,7 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	c.house, closeHouse = keepHousehold(ctx, p)
 	defer closeHouse()
 	controls := &panel.Panel{Quit: quit, Now: p.Host.Now, Lasting: []panel.Part{household.NewPart(c.house)}}
+	controls.Origin = func() panel.Origin { return originOf(p.Dir) }
 	controls.Run = func(ctx context.Context, choice panel.Choice, started func(panel.Client, string, ...panel.Part)) error {
 		defer progress.ReportStopped(p.Dir)
 		chosen := *c
@@ -47,6 +55,7 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 		return chosen.run(ctx, p)
 	}
 	progress.ReportStopped(p.Dir)
+	noteRunningLink(p.Dir)
 	defer controls.Close()
 	defer statuspage.Serve(p.Dir, controls.Page, controls.Press)()
 	if statuspage.URL(p.Dir) == "" {

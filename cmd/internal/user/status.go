@@ -1,6 +1,7 @@
 package user
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,8 @@ var statusCommand = cli.Command{
 	Summary: "say what the running client or relay is doing",
 	Help: `Says what "hopscotch connect" or "hopscotch relay" is doing, and where its status
 page is. Without --dir it looks for a client, a relay, the relay that systemd runs,
-and the demo's client, in that order. It exits with 1 if none is running.`,
+and the demo's client, in that order. One that Tor has started is in the folder
+pt_state of Tor's DataDirectory, so give that. It exits with 1 if none is running.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir := fs.Dir("client")
 		asJSON := fs.Bool("json", false, "print JSON")
@@ -52,11 +54,8 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 			if err := tunFault(); err != nil {
 				return err
 			}
-			if url := statuspage.URL(*dir); !running && url != "" && cli.DirInUse(*dir) {
-				return fmt.Errorf("not connected: press Connect on the page at %s", url)
-			}
 			if !running {
-				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\", or give its --dir", *dir)
+				return cmp.Or(pressConnect(*dir), fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\", or give its --dir", *dir))
 			}
 			return nil
 		}
@@ -67,6 +66,14 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 func findRunning() string {
 	usual := []string{cli.DefaultDir("client"), cli.DefaultDir("relay"), "/var/lib/hopscotch/relay", cli.DemoClientDir()}
 	return usual[max(0, slices.IndexFunc(usual, cli.DirInUse))]
+}
+
+// pressConnect is for a directory in which no client runs. It fails if a page has that open.
+func pressConnect(dir string) error {
+	if url := statuspage.URL(dir); url != "" && cli.DirInUse(dir) {
+		return fmt.Errorf("not connected: press Connect on the page at %s", url)
+	}
+	return nil
 }
 
 // readStatus returns the status of the client or relay in dir.
@@ -122,6 +129,7 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 
 // openClient opens the client that has run in dir.
 func openClient(dir string, cfg client.Config) (*client.Client, error) {
+	cfg.Link = linkFor(dir, cfg.Link)
 	if saved, err := cfg.Store.Load(); err == nil && len(saved) == 0 {
 		return nil, noIdentity(dir)
 	}

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"os/signal"
 	"time"
+
+	"golang.org/x/term"
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/device"
@@ -20,7 +23,7 @@ import (
 
 const wayBack = `run "sudo hopscotch connect --tun" again, or "sudo hopscotch tun-off" to go online without the tunnel`
 
-var errKeptOffline = errors.New(`this machine is kept offline, so that nothing leaks, since "connect --tun" did not stop cleanly, or was running at shutdown: ` + wayBack)
+var errKeptOffline = errors.New(`this machine is kept offline, so that nothing leaks, since "connect --tun" has ended, and not by Ctrl-C: ` + wayBack)
 
 var errUnsealed = errors.New(`an interface lacks the filter of "connect --tun", so any guest that is bridged to it may be online WITHOUT the tunnel`)
 
@@ -29,7 +32,7 @@ var errInsideTUN = errors.New(`another "hopscotch connect --tun" is running, and
 var tunOffCommand = cli.Command{
 	Name:    "tun-off",
 	Summary: "get the network back after \"connect --tun\" was killed",
-	Help: `If "hopscotch connect --tun" is killed or fails, the machine stays offline, so that
+	Help: `If "hopscotch connect --tun" ends other than by Ctrl-C, the machine stays offline, so that
 nothing leaks. This puts its routes and firewall back. Your provider then sees
 what every program does. It needs root.`,
 	Setup: func(*cli.Flags) cli.Action {
@@ -49,7 +52,10 @@ running or had been killed. It needs root.`,
 				capture.Follow(ctx)
 				return nil
 			}
-			err := capture.Hold()
+			if capture.Running() { // It has started the unit itself.
+				return nil
+			}
+			err := capture.Hold(capture.ListedAtBoot())
 			if err == nil {
 				fmt.Println("Hopscotch:", errKeptOffline)
 			}
@@ -114,6 +120,28 @@ func (c *connection) refuseOpenRestart(why error) error {
 		"Set programs to use the proxy instead or, if you accept that, add --open-after-restart", why)
 }
 
+// shutUnattended keeps the machine offline after --tun has failed to start, unless a person is there to read why.
+// Whoever put it in a script expects that nothing goes without the tunnel.
+func (c *connection) shutUnattended(ctx context.Context, failure error) error {
+	if failure == nil || !c.tun || ctx.Err() != nil {
+		return failure
+	}
+	if isAttended() || capture.Abandoned() != capture.Nothing || capture.Hold(c.direct.Networks()) != nil {
+		return failure
+	}
+	return errors.Join(failure, errKeptOffline)
+}
+
+// isAttended is false for a boot script, which may have the console for its input but does not control it.
+func isAttended() bool {
+	terminal, err := os.Open("/dev/tty")
+	if err != nil {
+		return false
+	}
+	terminal.Close()
+	return term.IsTerminal(int(os.Stdin.Fd()))
+}
+
 // stayOutOfTUN keeps h from dialling through another client's tunnel, now or later. A portal's egress would connect to the relay.
 func stayOutOfTUN(h *host.Host) error {
 	if h.Veto == nil { // The page uses h again for each connection.
@@ -150,8 +178,15 @@ func useOwnLine(h *host.Host) error {
 	return nil
 }
 
-// serveTUN carries the machine's traffic until ctx ends. It gives the network back only if the person has stopped it.
-func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.Process, dial proxy.DialFunc, refused func(tunnel.Refusal)) error {
+// serveTUN carries the machine's traffic until ctx ends. It gives the network back only at Ctrl-C.
+// Any other end may be a shutdown's, an update's or a service manager's, and not the person's wish to go without the tunnel.
+func (c *connection) serveTUN(ctx context.Context, p cli.Process, dial proxy.DialFunc, refused func(tunnel.Refusal)) error {
+	interrupted := make(chan os.Signal, 1)
+	signal.Notify(interrupted, os.Interrupt)
+	defer signal.Stop(interrupted)
+	if ctx.Err() != nil {
+		return nil
+	}
 	wasOpen := capture.Abandoned() == capture.Nothing
 	tun, err := capture.Start(c.direct.Networks(), func(why error) { p.Log.Error(errUnsealed.Error(), "err", why) })
 	if err != nil {
@@ -162,20 +197,23 @@ func (c *connection) serveTUN(ctx context.Context, stopped func() error, p cli.P
 	if err := capture.OutlastRestart(c.direct.Networks()); err != nil {
 		if refusal := c.refuseOpenRestart(err); refusal != nil {
 			tun.Close()
-			if wasOpen {
+			if wasOpen && isAttended() {
 				return errors.Join(refusal, capture.Release())
 			}
 			return errors.Join(refusal, errKeptOffline)
 		}
 		staysOffline = l.Say("If this is killed, the machine stays offline")
 		fmt.Println(l.Say("If this machine restarts, it will be online without the tunnel: %s.", l.Repeat(err.Error())))
+	} else if err := capture.OutlastKill(); err != nil {
+		p.Log.Warn("systemd did not start the unit hopscotch-offline, so an interface that is added after a kill will have no filter", "err", err)
 	}
 	fmt.Println(l.Say("Every program on this machine now goes through the tunnel. Ctrl-C puts the network back."))
 	fmt.Println(staysOffline + ": " + l.Repeat(wayBack) + ".")
 	err = device.Serve(ctx, tun, device.Config{
 		Tunnel: dial, Direct: &c.direct, Host: p.Host, NameServers: capture.NameServers, Refused: refused,
 	})
-	if err != nil || stopped() == nil || capture.ShuttingDown() {
+	signal.Stop(interrupted) // A signal that has ended ctx is in the channel once this returns.
+	if err != nil || len(interrupted) == 0 {
 		p.Log.Error(errKeptOffline.Error())
 		return err
 	}

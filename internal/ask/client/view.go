@@ -44,6 +44,7 @@ func (m *Machine) View() machine.View {
 	v.Dormant, v.Sound = m.paths.State() == paths.Dormant, m.paths.State() == paths.OnRelay && q == nil
 	v.Slack = m.step.Line.Slack
 	v.Lifeline, v.NoLifeline = m.paths.HasLifeline(), m.paths.LifelineRefusal()
+	v.LifelineSilent = v.Lifeline && m.paths.State() != paths.OnLifeline
 	switch {
 	case m.paths.SeenToFreeze():
 		v.Line = machine.LineFrozen

@@ -77,6 +77,13 @@ func OutlastRestart(listed []netip.Prefix) error {
 	return errors.Join(flush(filepath.Dir(bootLink)), flush(filepath.Dir(bootUnit)))
 }
 
+// OutlastKill starts the unit of [OutlastRestart] now, so that an interface which comes after a kill is sealed too.
+func OutlastKill() error {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	return exec.CommandContext(ctx, "systemctl", "start", filepath.Base(bootUnit)).Run()
+}
+
 func install(path string, data []byte, mode os.FileMode) error {
 	draft := path + "~"
 	defer os.Remove(draft)
@@ -104,19 +111,23 @@ func removeFromBoot() (err error) {
 }
 
 // Hold leaves the machine as a process does that is killed after [Start]. If one part fails, it still does the others.
-func Hold() error {
+func Hold(listed []netip.Prefix) error {
 	if Running() {
 		return errRunning
 	}
-	var listed []netip.Prefix
+	p := newPlan(listed)
+	return explain("keep the machine offline", errors.Join(p.readRoutes(), p.raiseFirewall(), seal(p.lines), addDeadEnd(), p.replaceRules()))
+}
+
+// ListedAtBoot returns the networks that [OutlastRestart] was given.
+func ListedAtBoot() (listed []netip.Prefix) {
 	text, _ := os.ReadFile(bootList) // Without it, less is let out.
 	for word := range strings.FieldsSeq(string(text)) {
 		if network, err := netip.ParsePrefix(word); err == nil {
 			listed = append(listed, network)
 		}
 	}
-	p := newPlan(listed)
-	return explain("keep the machine offline", errors.Join(p.readRoutes(), p.raiseFirewall(), seal(p.lines), addDeadEnd(), p.replaceRules()))
+	return listed
 }
 
 // Follow seals the lines that come after [Hold], until [Release] or the end of ctx. A failure is tried again.
@@ -139,15 +150,4 @@ func released() bool {
 	routes, routesErr := ownRoutes()
 	rules, rulesErr := ownRules()
 	return routesErr == nil && rulesErr == nil && len(routes)+len(rules) == 0 && !firewallStands()
-}
-
-// ShuttingDown reports whether the machine is. The signal that then ends a process is not its user's wish to go without the tunnel.
-func ShuttingDown() bool {
-	if !systemdBoots() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	state, _ := exec.CommandContext(ctx, "systemctl", "is-system-running").Output()
-	return string(state) == "stopping\n" || len(state) == 0 // A shutdown may end that program too.
 }

@@ -40,10 +40,13 @@ func CanOutlastRestart() error { return nil }
 func OutlastRestart([]netip.Prefix) error { return errSystem }
 
 // Hold refuses.
-func Hold() error { return errSystem }
+func Hold([]netip.Prefix) error { return errSystem }
+
+// ListedAtBoot knows none.
+func ListedAtBoot() []netip.Prefix { return nil }
+
+// OutlastKill refuses.
+func OutlastKill() error { return errSystem }
 
 // Follow has nothing to do.
 func Follow(context.Context) {}
-
-// ShuttingDown is false.
-func ShuttingDown() bool { return false }

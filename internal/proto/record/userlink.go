@@ -85,7 +85,7 @@ func parseUserLink(text string, schemes ...string) (u UserLink, err error) {
 	case errors.Is(problem, ErrNoLink) && hasVolunteersLink(text):
 		return u, errors.New("that link is for volunteers abroad who run a relay: to get online, ask for one that begins with hopscotch://")
 	case errors.Is(problem, ErrNoLink):
-		return u, errors.New("not a user's link to a network: that begins with hopscotch://")
+		return u, errors.New("not a user's link to a network: ask for one that begins with hopscotch://")
 	case problem != nil:
 		return u, problem
 	case scheme == invitationScheme:

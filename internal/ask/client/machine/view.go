@@ -37,4 +37,6 @@ type View struct {
 	Lifeline     bool   // the tunnel runs through one
 	NoLifeline   string // why one has turned the client away
 	Sound        bool   // the tunnel runs through a relay that is not in doubt
+
+	LifelineSilent bool // goes with Lifeline, while an answer from it is overdue
 }
