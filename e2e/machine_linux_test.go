@@ -249,7 +249,8 @@ func TestTheTUNLeavesOthersFiltersAsTheyWere(t *testing.T) {
 	}
 	c.shell(c.inside, "tc qdisc del dev line clsact; tc qdisc add dev line ingress")
 	before := filters()
-	said, _ := exec.Command("nsenter", append(c.on(c.inside, withoutTCX...), binary(t, "connect"), "connect", "--tun", link, "--dir", t.TempDir())...).CombinedOutput()
+	r.under = withoutTCX
+	said := r.typeIn(binary(t, "connect"), "connect --tun --dir", t.TempDir(), link)
 	if check(t, contains(said, "in the way")); filters() != before {
 		t.Errorf("a refusal left\n%s", filters())
 	}

@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -91,16 +92,22 @@ func withSystemd(c *country) (*resident, string) {
 	return r, disk
 }
 
+// typeIn runs a command on a terminal of the resident's machine, and returns what that shows.
+func (r *resident) typeIn(words ...string) []byte {
+	need(r.t, "script")
+	command := slices.Concat(r.under, []string{"timeout", "100", "script", "--quiet", "--command", strings.Join(words, " "), "/dev/null"})
+	screen, _ := exec.Command("nsenter", r.on(r.inside, command...)...).CombinedOutput()
+	return screen
+}
+
 // Nobody may come to rely on a tunnel that a restart would take away.
 func TestTheTUNDoesNotStartWhereARestartWouldOpenIt(t *testing.T) {
 	tier.Slow(t)
-	need(t, "script")
 	c, link := newWatchedCountry(t)
 	readOnly, _ := withSystemd(c)
 	readOnly.under = append(readOnly.under, "sh", "-ec", `mount -o remount,bind,ro /usr/local/sbin; exec "$@"`, "sh")
 	for name, r := range map[string]*resident{"no systemd": {country: c, name: "other", socks: "127.0.0.1:1080"}, "a read-only disk": readOnly} {
-		command := slices.Concat(r.under, []string{"script", "--quiet", "--command", binary(t, "connect") + " connect --tun --dir " + filepath.Join(c.dir, r.name) + " " + link, "/dev/null"})
-		screen, _ := exec.Command("nsenter", c.on(c.inside, command...)...).CombinedOutput()
+		screen := r.typeIn("HOPSCOTCH_OPEN_AFTER_RESTART=", binary(t, "connect"), "connect --tun --dir", filepath.Join(c.dir, r.name), link)
 		if check(t, contains(screen, "--open-after-restart")); contains(screen, "Every program") == nil {
 			t.Errorf("with %s it said %s", name, screen)
 		}

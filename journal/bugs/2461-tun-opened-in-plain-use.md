@@ -10,4 +10,4 @@
 
 **Cost.** `kill` and `systemctl stop` leave the machine offline until `tun-off`. A router whose script lacks `--open-after-restart` is offline, but for its listed networks, until someone mends that. A mistake in the flags themselves is found too early to shut anything. systemd was only imitated.
 
-**Tests.** `TestASignalOtherThanCtrlCLeavesTheMachineOffline`, `TestALineThatIsAddedAfterAKillAndAReloadIsSealed`. `TestAMachineStaysOfflineAfterARestart` now has systemd say "running" at the SIGTERM. `TestTheTUNDoesNotStartWhereARestartWouldOpenIt` demands an open machine on a terminal, and a shut one without.
+**Tests.** `TestASignalOtherThanCtrlCLeavesTheMachineOffline`, `TestALineThatIsAddedAfterAKillAndAReloadIsSealed`. `TestAMachineStaysOfflineAfterARestart` now has systemd say "running" at the SIGTERM. `TestTheTUNDoesNotStartWhereARestartWouldOpenIt` demands an open machine on a terminal, and a shut one without. `TestTheTUNLeavesOthersFiltersAsTheyWere` has its refusal on a terminal.

@@ -126,10 +126,11 @@ func (c *connection) shutUnattended(ctx context.Context, failure error) error {
 	if failure == nil || !c.tun || ctx.Err() != nil {
 		return failure
 	}
-	if isAttended() || capture.Abandoned() != capture.Nothing || capture.Hold(c.direct.Networks()) != nil {
+	if isAttended() || errors.Is(failure, os.ErrPermission) || capture.Abandoned() != capture.Nothing {
 		return failure
 	}
-	return errors.Join(failure, errKeptOffline)
+	capture.Hold(c.direct.Networks()) // Some of it may work, though what has stopped --tun stops the rest.
+	return errors.Join(failure, keptOffline())
 }
 
 // isAttended is false for a boot script, which may have the console for its input but does not control it.
