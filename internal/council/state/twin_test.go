@@ -55,6 +55,7 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 			if n >= firstArmed {
 				w.tellOfAWave(block, i)
 				block = append(block, w.armAndMove()...)
+				block = append(block, Entry{Revoked: &RevokedReport{Member: uint16(1 + i%4), Operator: keyOf("operator", 0), Revoked: []record.Hash{{byte(i / 3)}}}})
 			}
 			effects, digest := w.Apply(hash, encoded(block))
 			if twin.seating.Rules() == seating.FirstRules {
@@ -90,7 +91,7 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 // tellOfAWave has the members' reports in the ith block count a crowd that keeps growing anew, and now and then find a portal strained.
 func (w *walk) tellOfAWave(block []Entry, i int) {
 	for _, e := range block {
-		if r := e.MemberReport; r != nil && w.Upgraded() {
+		if r := e.MemberReport; r != nil && w.Follows(seating.Revision4Rules) {
 			r.CutOff = new(People(i % 7 * 1000))
 			if i/10%2 == 0 {
 				*r.Silent = append(*r.Silent, StrainMark(keyOf("portal", i/20%3)))
@@ -188,7 +189,7 @@ func (c coverage) add(e Entry) {
 
 // inert are the fields that a founded state ignores, or only stores.
 var inert = []string{"MemberReport.Salt", "HomeRequest.ReplyKey", "HomeRequest.Signature", "Event.Attachment", "Event.Commitment", "Event.ContactBackup",
-	"Request.Week", "Request.Holder", "Request.Signature", "Arming.Signature", "ShortMove.Signature"}
+	"Request.Week", "Request.Holder", "Request.Signature", "Arming.Signature", "ShortMove.Signature", "RevokedReport.Signature"}
 
 func (c coverage) fields(of any) {
 	v := reflect.ValueOf(of)
