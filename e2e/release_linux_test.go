@@ -74,3 +74,21 @@ func TestAReleaseIgnoresGoEnvW(t *testing.T) {
 		../deploy/release "$1/second" "$2"
 		cmp "$1/first/SHA256SUMS" "$1/second/SHA256SUMS"`, t.TempDir(), "linux/"+runtime.GOARCH)
 }
+
+func TestTheReleaseToolsRefuseWhatNoProgramWouldTake(t *testing.T) {
+	tier.Slow(t)
+	need(t, "ssh-keygen")
+	need(t, "zip")
+	t.Parallel()
+	shell(t, `deploy=$PWD/../deploy; cd "$1"; mkdir certified unnumbered sound
+		for name in key spare ca; do ssh-keygen -q -t ed25519 -N '' -f $name; done; ssh-keygen -q -s ca -I release key.pub
+		{ tr -d '\n' <key.pub; cat spare.pub; } >joined; cat spare.pub key-cert.pub >listed
+		for list in joined listed; do
+			RELEASE_KEY=key RELEASE_TRUSTS=$list "$deploy/release" out 2>said && exit 1
+			grep 'RELEASE_TRUSTS cannot be used' said
+		done
+		RELEASE_KEY=key-cert.pub "$deploy/seal" certified v1.0.0 linux/amd64=/bin/true && exit 1
+		RELEASE_KEY=key "$deploy/seal" unnumbered v1.01.0 linux/amd64=/bin/true && exit 1
+		RELEASE_KEY=key:spare "$deploy/seal" sound v1.0.0 linux/amd64=/bin/true
+		test "$(echo */*.update)" = sound/hopscotch-1.0.0.update`, t.TempDir())
+}

@@ -87,10 +87,14 @@ this there too, with that server's --dir.`,
 			}
 			err = cli.BecomeOwner(*dir)
 			if err == nil {
-				err = f.Stock(ctx, r, releases.ShelfIn(*dir))
+				err = releases.Publish(ctx, f, *dir)
 			}
-			if err == nil {
+			switch {
+			case err != nil:
+			case cli.DirInUse(*dir):
 				fmt.Printf("Published %s.\n", r.Version())
+			default:
+				fmt.Printf("Stored %s, but the server is not running. It will offer that once it is started.\n", r.Version())
 			}
 			return err
 		}
@@ -136,31 +140,22 @@ channel that you hand files out by. Whoever runs one learns the other public fro
 	},
 }
 
-// someFronts draws n, from as many different gateways as it can.
+// someFronts draws n, from different gateways. A link does not say whose a front is, but has one of each gateway in turn.
 func someFronts(fronts []record.Gateway, n int) []record.Gateway {
 	var first, rest []record.Gateway
-	for _, i := range rand.Perm(len(fronts)) {
-		if slices.ContainsFunc(first, func(g record.Gateway) bool { return g.URL == fronts[i].URL }) {
-			rest = append(rest, fronts[i])
+	start := rand.N(max(1, len(fronts)))
+	for _, front := range slices.Concat(fronts[start:], fronts[:start]) {
+		if slices.ContainsFunc(first, func(g record.Gateway) bool { return g.URL == front.URL }) {
+			rest = append(rest, front)
 		} else {
-			first = append(first, fronts[i])
+			first = append(first, front)
 		}
 	}
 	return append(first, rest...)[:n]
 }
 
 func handOut(ctx context.Context, f *update.Fetcher, r *update.Release, link, out string) error {
-	scratch, err := os.MkdirTemp("", "hopscotch-handout-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-	builds, err := f.Builds(ctx, r, update.Shelf(scratch))
-	for _, b := range builds {
-		file, err := f.Program(ctx, b, update.Shelf(scratch), nil)
-		if err != nil {
-			return err
-		}
+	return f.EachProgram(ctx, r, func(b update.Build, file []byte) error {
 		name := filepath.Join(out, strings.ReplaceAll(b.Name+"-"+b.System, "/", "-"))
 		file = update.WithLink(file, link)
 		if strings.HasPrefix(b.System, "windows/") {
@@ -168,13 +163,12 @@ func handOut(ctx context.Context, f *update.Fetcher, r *update.Release, link, ou
 		} else {
 			name, file = name+".zip", zipProgram(b.Name, file)
 		}
-		err = host.WriteFile(name, file, 0o644)
-		if err != nil {
-			return err
+		err := host.WriteFile(name, file, 0o644)
+		if err == nil {
+			fmt.Println(name)
 		}
-		fmt.Println(name)
-	}
-	return err
+		return err
+	})
 }
 
 // zipProgram keeps a program's right to run, which a bare file loses when it is sent. Nothing in it can fail, as it writes to memory.

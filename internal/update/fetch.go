@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,10 +23,10 @@ import (
 const (
 	// atOnce is how many requests are open. Behind a front that speaks HTTP/1.1, each takes a connection.
 	atOnce = 4
-	// opinions is how many servers are asked for their newest release, so that no one of them can hide it.
-	opinions = 2
+	// So many servers are asked for their newest release. Through the tunnel no two can hide it. A direct one sees the address.
+	hiddenOpinions, directOpinions = 3, 2
 
-	// Once one has offered a newer release, the other has secondOpinion left of its headTimeout.
+	// Once one has offered a newer release, the others have secondOpinion left of their headTimeout.
 	headTimeout, secondOpinion = 20 * time.Second, 3 * time.Second
 	// pieceTimeout also bounds how slowly a hostile server can keep a download going.
 	pieceTimeout = 40 * time.Second
@@ -52,6 +53,30 @@ type Fetcher struct {
 	mu     sync.Mutex
 	good   string          // the name of the way that last worked
 	forged map[string]bool // those that have sent a false file
+
+	distrusted atomic.Bool
+	sheltered  atomic.Bool // see Discreet
+}
+
+// Discreet returns a Fetcher with none of f's direct ways, from the moment that one which is not direct is open. So no
+// portal can make a person show their address by withholding a file, or by closing the way.
+func (f *Fetcher) Discreet() *Fetcher {
+	discreet := &Fetcher{Keys: f.Keys}
+	discreet.Ways = func() []release.Way {
+		all := f.Ways()
+		hidden := slices.DeleteFunc(slices.Clone(all), func(w release.Way) bool { return w.Direct })
+		if len(hidden) == 0 && !discreet.sheltered.Load() {
+			return all
+		}
+		discreet.sheltered.Store(true)
+		return hidden
+	}
+	return discreet
+}
+
+// HeldBack reports whether a Discreet fetcher's error is one that a direct way might have avoided.
+func (f *Fetcher) HeldBack(err error) bool {
+	return f.sheltered.Load() && (errors.Is(err, errCutOff) || errors.Is(err, errForged) || errors.Is(err, errNoAnswer))
 }
 
 // Newest returns the newest release that some servers offer, or nil if they answer and have none. It asks no more
@@ -64,6 +89,10 @@ func (f *Fetcher) Newest(ctx context.Context, have string, insist bool) (*Releas
 func (f *Fetcher) newestBefore(ctx context.Context, have string, withheld *Release, insist bool) (newest *Release, _ error) {
 	answers, failure, asked := 0, errNoAnswer, map[string]bool{}
 	for ways := f.nextToAsk(asked); len(ways) > 0; ways = f.nextToAsk(asked) {
+		enough := opinions(ways[0])
+		if newest.After(have) && len(asked)-len(ways) >= enough || answers >= enough && !insist || ctx.Err() != nil {
+			break
+		}
 		found, errs := make([]*Release, len(ways)), make([]error, len(ways))
 		var asking sync.WaitGroup
 		waiting, giveUp := context.WithTimeout(ctx, headTimeout)
@@ -85,14 +114,12 @@ func (f *Fetcher) newestBefore(ctx context.Context, have string, withheld *Relea
 				answers++
 			} else if err == errUnsigned || err == errMalformed {
 				failure = err
+				f.distrusted.Store(true)
 			}
 			if found[i].After(newest.Version()) {
 				newest = found[i]
 				f.note(ways[i], nil)
 			}
-		}
-		if newest.After(have) && len(asked) >= opinions || answers >= opinions && !insist || ctx.Err() != nil {
-			break
 		}
 	}
 	if answers == 0 || newest == nil && failure != errNoAnswer {
@@ -101,11 +128,21 @@ func (f *Fetcher) newestBefore(ctx context.Context, have string, withheld *Relea
 	return newest, nil
 }
 
+func opinions(way release.Way) int {
+	if way.Direct {
+		return directOpinions
+	}
+	return hiddenOpinions
+}
+
+// Distrusted reports whether a server has offered a release that the keys do not verify.
+func (f *Fetcher) Distrusted() bool { return f.distrusted.Load() }
+
 // nextToAsk returns the best ways that are not yet in asked, and adds them. A direct one never goes beside a hidden one.
 // It lists them anew, since asking a dormant client's relay opens the others that are hidden.
 func (f *Fetcher) nextToAsk(asked map[string]bool) (next []release.Way) {
 	for _, way := range f.Ways() {
-		if !asked[way.Name] && (next == nil || len(next) < opinions && way.Direct == next[0].Direct) {
+		if !asked[way.Name] && (next == nil || len(next) < opinions(way) && way.Direct == next[0].Direct) {
 			next, asked[way.Name] = append(next, way), true
 		}
 	}
@@ -179,9 +216,10 @@ func (f *Fetcher) file(ctx context.Context, name release.Name) ([]byte, error) {
 			switch {
 			case err != nil:
 				begun[way.Name] = file
-			case len(file) == 0:
+			case nameOf(file) == name:
+			case len(file) < release.MaxFile && len(file)%int(way.Piece) == 0: // It ended with an empty piece, as when a newer release takes its place.
 				err = errLacking
-			case nameOf(file) != name:
+			default:
 				err = errForged
 			}
 			f.note(way, err)
@@ -233,15 +271,19 @@ func (f *Fetcher) usable() []release.Way {
 
 // Builds returns what a release has. It keeps the index on a shelf.
 func (f *Fetcher) Builds(ctx context.Context, r *Release, s Shelf) ([]Build, error) {
-	err := f.fill(ctx, s, []release.Name{r.index}, nil)
+	err := f.fill(ctx, s, []release.Name{r.index}, userReserve, nil)
 	if err != nil {
 		return nil, err
 	}
 	return parseIndex(s.Read(r.index))
 }
 
-// fill fetches those of some files that a shelf lacks. Progress, if not nil, is told how many it has.
-func (f *Fetcher) fill(ctx context.Context, s Shelf, names []release.Name, progress func(done, of int)) error {
+// fill fetches those of some files that a shelf lacks, if that leaves its disk a reserve. Progress, if not nil, is told how many it has.
+func (f *Fetcher) fill(ctx context.Context, s Shelf, names []release.Name, reserve int64, progress func(done, of int)) error {
+	err := s.fits(s.lacking(names), reserve)
+	if err != nil {
+		return err
+	}
 	fetching, ctx := errgroup.WithContext(ctx)
 	fetching.SetLimit(atOnce)
 	var counting sync.Mutex
@@ -253,6 +295,9 @@ func (f *Fetcher) fill(ctx context.Context, s Shelf, names []release.Name, progr
 			}
 			if s.Read(name) == nil {
 				file, err := f.file(ctx, name)
+				if err == nil {
+					err = s.fits(int64(len(file)), reserve) // Others may be filling the same disk.
+				}
 				if err == nil {
 					err = s.put(name, file)
 				}

@@ -124,7 +124,7 @@ func FuzzNoHeadVerifiesButASignedOne(f *testing.F) {
 	})
 }
 
-func TestOneServerCannotHideARelease(t *testing.T) {
+func TestTwoServersCannotHideARelease(t *testing.T) {
 	old, fresh := updatetest.Release("v1.1.0", build, nil, publisher), updatetest.Release("v1.10.0", build, nil, publisher)
 	silent := altered(old.Way("silent"), func(ctx context.Context, _ release.Ask, _ []byte) ([]byte, error) {
 		<-ctx.Done()
@@ -139,7 +139,7 @@ func TestOneServerCannotHideARelease(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				return piece, nil
 			})
-			r, err := fetcher(hostile, honest).Newest(t.Context(), "v1.0.0", false)
+			r, err := fetcher(hostile, old.Way("accomplice"), honest).Newest(t.Context(), "v1.0.0", false)
 			if r.Version() != "v1.10.0" || time.Since(began) > 5*time.Second {
 				t.Errorf("beside %s it found %q: %v", name, r.Version(), err)
 			}
@@ -147,14 +147,14 @@ func TestOneServerCannotHideARelease(t *testing.T) {
 	}
 
 	var asked atomic.Int64
-	f := fetcher(old.Way("first"), old.Way("second"), counted(fresh.Way("third"), &asked))
+	f := fetcher(old.Way("first"), old.Way("second"), old.Way("third"), counted(fresh.Way("fourth"), &asked))
 	r, _ := f.Newest(t.Context(), "v1.1.0", false)
 	if r.Version() != "v1.1.0" || asked.Load() != 0 {
-		t.Error("it showed itself to a third server")
+		t.Error("it showed itself to a fourth server")
 	}
 	r, _ = f.Newest(t.Context(), "v1.1.0", true)
 	if r.Version() != "v1.10.0" {
-		t.Error("a program that is too old believed two servers")
+		t.Error("a program that is too old believed three servers")
 	}
 }
 
@@ -322,4 +322,36 @@ func TestAFileThatIsNoReleaseIsCalledThat(t *testing.T) {
 			t.Errorf("with only an empty %s: %v", name, err)
 		}
 	}
+}
+
+func TestAPortalThatClosesTheHiddenWaysDoesNotOpenTheDirectOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := updatetest.Release("v2.0.0", build, noise(release.MaxFile), publisher)
+		var sent, shown atomic.Int64
+		direct := counted(files.Way("direct"), &shown)
+		direct.Direct = true
+		f := (&Fetcher{Keys: keys, Ways: func() []release.Way {
+			if sent.Load() > 0 {
+				return []release.Way{direct}
+			}
+			return []release.Way{counted(files.Way("relay"), &sent), direct}
+		}}).Discreet()
+		_, err := download(t, f, verify(t, files), Shelf(t.TempDir()))
+		if !f.HeldBack(err) || shown.Load() != 0 {
+			t.Errorf("%d bytes came directly: %v", shown.Load(), err)
+		}
+	})
+}
+
+func TestAServerThatReplacesItsReleaseDuringADownloadIsNoForger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := updatetest.Release("v2.0.0", build, noise(300_000), publisher)
+		way := altered(files.Way(""), func(_ context.Context, a release.Ask, piece []byte) ([]byte, error) {
+			return map[bool][]byte{true: piece}[a.Offset < 2*release.MaxPiece], nil
+		})
+		_, err := download(t, fetcher(way), verify(t, files), Shelf(t.TempDir()))
+		if !errors.Is(err, errLacking) {
+			t.Error(err)
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path"
@@ -122,21 +121,15 @@ func (p Program) Install(ctx context.Context, f *Fetcher, r *Release, progress f
 	}
 	err = p.install(ctx, f, r, shop, progress)
 	unlock()
-	_, unwritten := errors.AsType[*fs.PathError](err)
-	if err == nil || unwritten { // A disk that it has filled must not stay so, or no voucher could be saved.
+	if err == nil || isDiskFault(err) { // A disk that it has filled must not stay so, or no voucher could be saved.
 		os.RemoveAll(string(shop))
 	}
 	return err
 }
 
-// Update is Install, but a program that is too old for the network settles for an earlier release if r is withheld.
-// It returns the one that it has installed.
-func (p Program) Update(ctx context.Context, f *Fetcher, r *Release, tooOld bool, progress func(done, of int)) (*Release, error) {
-	install := func(r *Release) error { return p.Install(ctx, f, r, progress) }
-	if !tooOld {
-		return r, install(r)
-	}
-	return f.OrEarlier(ctx, r, p.Version, install)
+// Update is Install, but settles for an earlier release if r is withheld. It returns the one that it has installed.
+func (p Program) Update(ctx context.Context, f *Fetcher, r *Release, progress func(done, of int)) (*Release, error) {
+	return f.OrEarlier(ctx, r, p.Version, func(r *Release) error { return p.Install(ctx, f, r, progress) })
 }
 
 func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf, progress func(done, of int)) error {
@@ -153,6 +146,10 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 		return errNoBuild
 	}
 	shop.keepOnly(append(builds[i].parts, r.index)...)
+	err = shop.fits(shop.lacking(builds[i].parts)+builds[i].size, userReserve)
+	if err != nil {
+		return err
+	}
 	program, err := f.Program(ctx, builds[i], shop, progress)
 	if err != nil {
 		return err

@@ -214,13 +214,19 @@ func TestAClientLooksOnlyInSecretAndInstallsOnlyOnRequest(t *testing.T) {
 			t.Error("it showed its address unasked")
 		}
 		w.Press(installButton, "")
+		time.Sleep(time.Hour)
+		w.says(t, directButton)
+		if directBytes.Load() != 0 {
+			t.Error("a portal that withheld the release made it show its address")
+		}
+		w.Press(directButton, "")
 		w.says(t, "v2.0.0 is installed")
 		w.Program.is(t, script("v2.0.0"))
 		stop()
 	})
 }
 
-func TestAReleaseThatWasSeenIsNotReplacedByAnOlderOneAfterARestart(t *testing.T) {
+func TestAReleaseThatWasSeenIsRememberedButDoesNotHoldBackTheOneThatIsOffered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, dir := installed(t, ""), t.TempDir()
 		for _, version := range []string{"v3.0.0", "v2.0.0"} {
@@ -232,11 +238,10 @@ func TestAReleaseThatWasSeenIsNotReplacedByAnOlderOneAfterARestart(t *testing.T)
 			if version == "v2.0.0" {
 				w.Press(installButton, "")
 				time.Sleep(time.Hour)
-				w.says(t, "The update failed")
+				w.says(t, "v2.0.0 is installed")
 			}
 			stop()
 		}
-		p.is(t, script("v1.0.0"))
 	})
 }
 
@@ -348,15 +353,46 @@ func TestAReleaseThatFailsIsUndoneUntilItHasWorkedAndIsNotInstalledAgainUnasked(
 func TestAnUpdateThatFillsTheDiskGivesTheRoomBack(t *testing.T) {
 	p := installed(t, "")
 	dir := filepath.Dir(p.Path)
-	if syscall.Mount("none", dir, "tmpfs", 0, "size=1200k") != nil {
+	if syscall.Mount("none", dir, "tmpfs", 0, "size=5400k") != nil {
 		t.Skip("this needs to mount a small disk")
 	}
 	defer syscall.Unmount(dir, syscall.MNT_DETACH)
 	check(t, os.WriteFile(p.Path, script("v1.0.0"), 0o700))
 	err := p.take(t, updatetest.Release("v2.0.0", build, append(script("v2.0.0"), noise(2*release.MaxFile)...), publisher))
 	entries, _ := os.ReadDir(dir)
-	if !errors.Is(err, syscall.ENOSPC) || len(entries) != 1 {
+	if !errors.Is(err, errNoRoom) || len(entries) != 1 {
 		t.Errorf("%v, leaving %v", err, entries)
 	}
 	p.is(t, script("v1.0.0"))
+}
+
+func TestAReleaseThatDoesNotFitLeavesAServersDiskAsItWas(t *testing.T) {
+	dir := t.TempDir()
+	if syscall.Mount("none", dir, "tmpfs", 0, fmt.Sprint("size=", serverReserve+8*release.MaxFile)) != nil {
+		t.Skip("this needs to mount a small disk")
+	}
+	defer syscall.Unmount(dir, syscall.MNT_DETACH)
+	shelf, first := Shelf(filepath.Join(dir, "shelf")), releaseOf("v1.0.0")
+	check(t, fetcher(first.Way("")).Stock(t.Context(), verify(t, first), shelf))
+	refuses := func(when string, files updatetest.Files, way release.Way) {
+		err := fetcher(way).Stock(t.Context(), verify(t, files), shelf)
+		entries, _ := os.ReadDir(string(shelf))
+		if !errors.Is(err, errNoRoom) || len(entries) != len(first)+1 || shelf.Release(keys).Version() != "v1.0.0" {
+			t.Errorf("%s: %v, leaving %d files", when, err, len(entries))
+		}
+	}
+	var sent atomic.Int64
+	large := updatetest.Release("v2.0.0", build, noise(9*release.MaxFile), publisher)
+	refuses("when it is too large", large, counted(large.Way(""), &sent))
+	if sent.Load() > 4096 {
+		t.Errorf("it fetched %d bytes in vain", sent.Load())
+	}
+	var pieces atomic.Int64
+	small := updatetest.Release("v2.0.0", build, noise(5*release.MaxFile), publisher)
+	refuses("when another server takes the room meanwhile", small, altered(small.Way(""), func(_ context.Context, _ release.Ask, piece []byte) ([]byte, error) {
+		if pieces.Add(1) == 10 {
+			return piece, os.WriteFile(filepath.Join(dir, "other"), noise(6*release.MaxFile), 0o600)
+		}
+		return piece, nil
+	}))
 }

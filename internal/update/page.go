@@ -10,6 +10,7 @@ import (
 // These are the buttons.
 const (
 	installButton = "update-install"
+	directButton  = "update-directly"
 	cancelButton  = "update-cancel"
 	restartButton = "update-restart"
 )
@@ -45,6 +46,10 @@ func (w *Watcher) Sections(l phrase.Language) []statuspage.Section {
 		box.Mood = statuspage.Failing
 		say(l.Say("The update failed, and this version still works: %s.", l.Repeat(metrics.HideSecrets(metrics.Scrub(s.err.Error())))))
 	}
+	if s.err != nil && s.heldBack {
+		say(l.Say("It can be fetched without your relay. The network's gateways then see your address, and which system you use."))
+		box.Buttons = append(box.Buttons, statuspage.Button{Name: directButton, Label: l.Say("Fetch it directly")})
+	}
 	return []statuspage.Section{box}
 }
 
@@ -52,7 +57,8 @@ func (w *Watcher) Sections(l phrase.Language) []statuspage.Section {
 func (w *Watcher) Press(button, _ string) error {
 	s := w.snapshot()
 	switch {
-	case button == installButton && s.cancel == nil && !s.installed:
+	case (button == installButton || button == directButton) && s.cancel == nil && !s.installed:
+		w.change(func(s *state) { s.directly = button == directButton })
 		host.Wake(w.wanted)
 	case button == cancelButton && s.cancel != nil:
 		s.cancel()

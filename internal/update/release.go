@@ -30,15 +30,6 @@ const (
 	maxProgram    = 256 << 20
 )
 
-// trusted is set by deploy/release.
-var trusted string
-
-// Keys are the fingerprints of SSH keys, as "ssh-keygen -l" prints them. Any one may sign a release.
-type Keys []string
-
-// BuiltIn returns the keys that this program was built with, if any.
-func BuiltIn() Keys { return strings.FieldsFunc(trusted, func(r rune) bool { return r == ',' }) }
-
 var (
 	errUnsigned  = errors.New("the release is not signed by a key that this program trusts")
 	errMalformed = errors.New("the release is signed, but cannot be read")

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -22,7 +23,13 @@ type Shelf string
 
 const lockName = "lock"
 
-var errLocked = errors.New("another update is under way")
+// So many bytes must stay free: for a server's ledger and logs, or for a wallet.
+const serverReserve, userReserve = 64 << 20, 4 << 20
+
+var (
+	errLocked = errors.New("another update is under way")
+	errNoRoom = errors.New("the disk has too little room for the update")
+)
 
 // Read returns a file, or nil if it is missing or spoilt. It does not verify the head.
 func (s Shelf) Read(name release.Name) []byte {
@@ -70,6 +77,32 @@ func (s Shelf) put(name release.Name, file []byte) error {
 	return host.WriteFile(s.path(name), file, 0o600)
 }
 
+// fits returns an error if so many more bytes would leave the shelf's disk with less than a reserve.
+func (s Shelf) fits(bytes, reserve int64) error {
+	free, known := host.FreeBytes(string(s))
+	if short := bytes + reserve - free; known && bytes > 0 && short > 0 {
+		return fmt.Errorf("%w: it needs %d MB more", errNoRoom, short/1e6+1)
+	}
+	return nil
+}
+
+// lacking returns the most bytes that it can take to complete some files.
+func (s Shelf) lacking(names []release.Name) (bytes int64) {
+	for _, name := range names {
+		if s.Size(release.Ask{Name: name, Length: 1}) == 0 {
+			bytes += release.MaxFile
+		}
+	}
+	return bytes
+}
+
+// isDiskFault reports whether a download has ended for the disk's sake. What it has brought is then removed.
+func isDiskFault(err error) bool {
+	_, unwritten := errors.AsType[*fs.PathError](err)
+	_, unmoved := errors.AsType[*os.LinkError](err)
+	return unwritten || unmoved || errors.Is(err, errNoRoom)
+}
+
 // lock makes the folder, and keeps other processes from changing it. It waits so long for one that is.
 func (s Shelf) lock(ctx context.Context, wait time.Duration) (unlock func(), err error) {
 	err = host.MakeDir(string(s))
@@ -102,7 +135,7 @@ func (s Shelf) keepOnly(names ...release.Name) {
 }
 
 // Stock puts all of a release on a server's shelf, in place of an older one, or mends it if it is the same.
-// Until it returns nil the shelf offers what it did before.
+// Until it returns nil the shelf offers what it did before. Beside that it keeps the parts of one release at most.
 func (f *Fetcher) Stock(ctx context.Context, r *Release, s Shelf) error {
 	unlock, err := s.lock(ctx, 5*time.Minute)
 	if err != nil {
@@ -113,27 +146,68 @@ func (f *Fetcher) Stock(ctx context.Context, r *Release, s Shelf) error {
 	if held != nil && !r.After(held.version) && r.index != held.index {
 		return fmt.Errorf("%s is published already, and only a newer version can replace it", held.version)
 	}
-	builds, err := f.Builds(ctx, r, s)
+	err = f.fill(ctx, s, []release.Name{r.index}, serverReserve, nil)
 	if err != nil {
 		return err
 	}
-	names := []release.Name{r.index}
-	for _, b := range builds {
-		names = append(names, b.parts...)
+	names, err := s.filesOf(r)
+	if err != nil {
+		return err
 	}
-	err = f.fill(ctx, s, names, nil)
+	offered, _ := s.filesOf(held) // If its index is spoilt, nobody can fetch it.
+	s.keepOnly(append(offered, names...)...)
+	err = f.fill(ctx, s, names[1:], serverReserve, nil)
 	if err == nil {
 		err = s.put(release.Head, r.head)
 	}
-	if err == nil {
-		s.keepOnly(append(names, release.Head)...)
+	if err == nil || bytes.Equal(s.Read(release.Head), r.head) {
+		s.keepOnly(names...)
+	} else if isDiskFault(err) {
+		s.keepOnly(offered...)
+	}
+	return err
+}
+
+// filesOf returns the head's name, and then those of the rest of a release whose index is on the shelf.
+func (s Shelf) filesOf(r *Release) ([]release.Name, error) {
+	names := []release.Name{release.Head}
+	if r == nil {
+		return names, nil
+	}
+	index := s.Read(r.index)
+	if index == nil {
+		return names, errors.New("the release's index cannot be read back from the disk")
+	}
+	builds, err := parseIndex(index)
+	for _, b := range builds {
+		names = append(names, b.parts...)
+	}
+	return append(names, r.index), err
+}
+
+// EachProgram unpacks the builds of a release in turn, by way of a temporary folder.
+func (f *Fetcher) EachProgram(ctx context.Context, r *Release, use func(Build, []byte) error) error {
+	scratch, err := os.MkdirTemp("", "hopscotch-release-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	builds, err := f.Builds(ctx, r, Shelf(scratch))
+	for _, b := range builds {
+		program, err := f.Program(ctx, b, Shelf(scratch), nil)
+		if err == nil {
+			err = use(b, program)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return err
 }
 
 // Program fetches a build by way of a shelf, where what has come outlasts a failure. Progress may be nil.
 func (f *Fetcher) Program(ctx context.Context, b Build, s Shelf, progress func(done, of int)) ([]byte, error) {
-	err := f.fill(ctx, s, b.parts, progress)
+	err := f.fill(ctx, s, b.parts, userReserve, progress)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,12 +50,13 @@ type Watcher struct {
 
 // state is all that the page shows.
 type state struct {
-	newest    *Release // nil unless it is newer than the program
-	obstacle  error    // to replacing the program
-	cancel    func()   // nil unless it is at work for the person
-	percent   int
-	installed bool
-	err       error // of the last thing that the person asked for
+	newest             *Release // nil unless it is newer than the program
+	obstacle           error    // to replacing the program
+	cancel             func()   // nil unless it is at work for the person
+	percent            int
+	installed          bool
+	heldBack, directly bool  // the hidden ways have failed; the person has allowed the others
+	err                error // of the last thing that the person asked for
 }
 
 func memory(dir string) Shelf { return Shelf(filepath.Join(dir, "data", "newest-release")) }
@@ -66,6 +68,18 @@ func (p Program) Known(dir string) *Release {
 		return nil
 	}
 	return r
+}
+
+// Quote returns a folder's name as it can be typed in a command, from anywhere.
+func Quote(dir string) string {
+	whole, err := filepath.Abs(dir)
+	if err == nil {
+		dir = whole
+	}
+	if strings.Contains(dir, " ") {
+		return `"` + dir + `"`
+	}
+	return dir
 }
 
 // Find returns the newer of the release that f offers and a known one, which may be nil. It returns nil unless that is newer than p.
@@ -150,7 +164,7 @@ func (w *Watcher) learn(r *Release) {
 	}
 	obstacle := w.Program.Replaceable()
 	w.change(func(s *state) { s.newest, s.obstacle, s.installed = r, obstacle, false })
-	w.Log.Info(`a newer version is available: run "hopscotch update"`, "version", r.version)
+	w.Log.Info("a newer version is available; leave this running while you update", "version", r.version, "run", "hopscotch update --dir "+Quote(w.Dir))
 }
 
 // installIfDue installs a release and restarts, if it was learnt of a delay ago. It returns when to look again.
@@ -179,17 +193,20 @@ func (w *Watcher) installIfDue(ctx context.Context, f *Fetcher, r *Release, dela
 func (w *Watcher) install(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w.change(func(s *state) { s.cancel, s.percent, s.err = cancel, 0, nil })
 	f := w.fetcher(true)
+	if !w.snapshot().directly && !w.TooOld() {
+		f = f.Discreet()
+	}
+	w.change(func(s *state) { s.cancel, s.percent, s.err = cancel, 0, nil })
 	r, err := w.Program.Find(ctx, f, w.snapshot().newest, w.TooOld())
 	w.learn(r)
 	if r == nil {
 		err = cmp.Or(err, errNoneYet)
 	} else {
-		r, err = w.Program.Update(ctx, f, r, w.TooOld(), func(done, of int) { w.change(func(s *state) { s.percent = 100 * done / of }) })
+		r, err = w.Program.Update(ctx, f, r, func(done, of int) { w.change(func(s *state) { s.percent = 100 * done / of }) })
 	}
 	w.change(func(s *state) {
-		s.cancel, s.installed = nil, err == nil
+		s.cancel, s.installed, s.heldBack = nil, err == nil, f.HeldBack(err)
 		if s.installed {
 			s.newest = r
 		}

@@ -83,9 +83,10 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 		return ExitUsage
 	}
 	c, name := p.Commands[i], p.Name+" "+args[0]
-	fs := &Flags{FlagSet: flag.NewFlagSet(c.Name, flag.ContinueOnError)}
+	fs := &Flags{FlagSet: flag.NewFlagSet(c.Name, flag.ContinueOnError), config: takeSettings()}
 	act := c.Setup(fs)
 	err := fs.parse(args[1:], c.Arg)
+	restart.settings = fs.config
 	if err == nil {
 		err = act(ctx)
 	}

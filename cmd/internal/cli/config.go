@@ -42,10 +42,11 @@ func (fs *Flags) readEnvironment() (err error) {
 // readConfig sets the flags that have not been given yet. It fails unless it understands every line.
 // Its errors give a line's number and not its text, which may be a secret.
 func (fs *Flags) readConfig(path string) error {
-	conf, err := ReadConfig(path)
+	conf, err := fs.openConfig(path)
 	if err != nil {
 		return err
 	}
+	fs.config = conf
 	given := fs.given()
 	for i, line := range conf.lines {
 		if err := fs.readLine(strings.TrimSpace(line), given); err != nil {
@@ -53,6 +54,19 @@ func (fs *Flags) readConfig(path string) error {
 		}
 	}
 	return nil
+}
+
+// openConfig returns the settings that the process before this one ran with, or else the file's.
+func (fs *Flags) openConfig(path string) (*Config, error) {
+	if fs.config != nil {
+		return fs.config, nil
+	}
+	conf, err := ReadConfig(path)
+	info, unseen := os.Stat(path)
+	if err == nil && len(conf.lines) == 0 && unseen == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+		return nil, fmt.Errorf("%s is a pipe with nothing in it, so the settings are missing: start the program again with them", path)
+	}
+	return conf, err
 }
 
 func (fs *Flags) readLine(line string, given map[string]bool) error {
@@ -134,8 +148,11 @@ func (c *Config) All(flag string) (values []string) {
 	return values
 }
 
-// Set gives a flag a value that is not empty.
+// Set gives a flag a value that is not empty, and no other: some flags add up their lines.
 func (c *Config) Set(flag, value string) {
+	if len(c.All(flag)) > 1 {
+		c.Unset(flag)
+	}
 	switch i, old := c.last(flag); {
 	case i < 0:
 		c.lines, c.changed = append(c.lines, flag+" "+value), true

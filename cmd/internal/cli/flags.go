@@ -22,6 +22,7 @@ type Flags struct {
 
 	args   []string // as parse was given them
 	wanted string
+	config *Config // as it was read, or was handed over by a restart
 }
 
 var (

@@ -18,8 +18,9 @@ func Restarted() bool { return os.Getenv(restartedEnv) != "" }
 
 // restart is the process's one wish to be replaced.
 var restart struct {
-	stop    context.CancelCauseFunc // is set before any command runs
-	program atomic.Pointer[string]
+	stop     context.CancelCauseFunc // is set before any command runs
+	program  atomic.Pointer[string]
+	settings *Config // that the command runs with
 }
 
 // Restart ends the running command, for a cause. It then runs a program in its place, with the same arguments.
@@ -45,13 +46,14 @@ func (p Program) runOrRestart(signalled context.Context, args []string) (status 
 		return status
 	}
 	os.Setenv(restartedEnv, "1")
+	env := append(os.Environ(), handSettings(restart.settings)...)
 	var err error
 	if runtime.GOOS == "windows" { // It cannot replace a process.
 		next := exec.Command(*program, args...)
-		next.Stdin, next.Stdout, next.Stderr = os.Stdin, os.Stdout, os.Stderr
+		next.Env, next.Stdin, next.Stdout, next.Stderr = env, os.Stdin, os.Stdout, os.Stderr
 		err = next.Start()
 	} else {
-		err = syscall.Exec(*program, append([]string{*program}, args...), os.Environ())
+		err = syscall.Exec(*program, append([]string{*program}, args...), env)
 	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: cannot restart; please start it again: %v\n", p.Name, err)

@@ -1,7 +1,6 @@
 package user
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,9 +12,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/panel"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/update"
 )
@@ -77,10 +74,12 @@ A client or relay that is running uses the new version from its next start.`,
 				return nil
 			}
 			sometimes := &rate.Sometimes{Interval: 2 * time.Second}
-			r, err = self.Update(ctx, f, r, tooOld, func(done, of int) {
+			r, err = self.Update(ctx, f, r, func(done, of int) {
 				sometimes.Do(func() { fmt.Fprintf(os.Stderr, "Downloading: %d%%\n", 100*done/of) })
 			})
-			if err != nil {
+			if f.HeldBack(err) {
+				return fmt.Errorf("this version was kept, since your relay's portal did not give all of the release: try again later, or stop the client first, so that gateways are asked directly and see your address: %w", err)
+			} else if err != nil {
 				return fmt.Errorf("this version was kept: %w", err)
 			}
 			fmt.Printf("Installed %s. It is used from the next time that you start Hopscotch.\n", r.Version())
@@ -89,42 +88,10 @@ A client or relay that is running uses the new version from its next start.`,
 	},
 }
 
-func isFile(arg string) bool { return arg != "" && !record.HasLink(arg) }
-
-// openFetcher returns one that works until ctx ends, and whether the council has said that the program is too old.
-func openFetcher(ctx context.Context, dir string, h *host.Host, arg string) (_ *update.Fetcher, tooOld bool, err error) {
-	if isFile(arg) {
-		f, err := update.FromFile(ctx, self.Keys, arg)
-		return f, false, err
-	}
-	if _, err := relay.ReadStatus(dir); err == nil { // A gateway must not learn a relay's address.
-		if arg != "" {
-			return nil, false, cli.Usagef("a relay's updates come from its portal, so give no link: gateways would see this machine's address")
-		}
-		f, err := borrowWays(ctx, dir)
-		if err != nil {
-			return nil, false, errors.New("a relay's updates come from its portal, but no running relay can be asked: start it, or give a release's .update file")
-		}
-		return f, false, nil
-	}
-	cfg := clientConfig(client.ReadOnly(clientStore(dir)), h)
-	cfg.Link = cmp.Or(arg, handedLink(dir))
-	user, err := client.New(cfg)
-	if err != nil {
-		return nil, false, err
-	}
-	context.AfterFunc(ctx, func() { user.Close() })
-	f, err := borrowWays(ctx, dir)
-	if err != nil || arg != "" {
-		fmt.Fprintln(os.Stderr, "Asking gateways and lifelines directly, and not through a running client.")
-		f, err = &update.Fetcher{Keys: self.Keys, Ways: user.ReleaseWays()}, useOwnLine(h)
-	}
-	return f, user.Status().TooOld, err
-}
-
 // watch looks for releases, and lends its ways to "hopscotch update", until stop is called.
 func watch(ctx context.Context, p cli.Process, w *update.Watcher) (stop func()) {
 	w.Program, w.Dir, w.Log = self, p.Dir, p.Log
+	noteRoute(p)
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { w.Run(ctx) })
@@ -187,6 +154,6 @@ func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config)
 func printNewer(dir string) {
 	r := self.Known(dir)
 	if r != nil {
-		fmt.Printf("Version %s is available: run \"hopscotch update\".\n", r.Version())
+		fmt.Printf("Version %s is available: leave this running, and run: hopscotch update --dir %s\n", r.Version(), update.Quote(dir))
 	}
 }

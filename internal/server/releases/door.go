@@ -57,6 +57,9 @@ func (b *budget) take(ctx context.Context, owner quota.Owner, bytes int) bool {
 
 // AtDoor returns a gateway's or a lifeline's door, which now also answers each [release.Ask].
 func (s *Store) AtDoor(door frontdoor.Config) frontdoor.Config {
+	if s.budget.bill == nil {
+		s.declare(nil)
+	}
 	parse, onShed := door.Parse, door.OnShed
 	sent := door.Metrics.Counter(door.Role+"_release_bytes_total", "Bytes of releases that it has sent.")
 	refused := door.Metrics.Counter(door.Role+"_release_refusals_total", "Requests for a release that found its budget short, or the server busy.")
@@ -71,16 +74,21 @@ func (s *Store) AtDoor(door frontdoor.Config) frontdoor.Config {
 		}
 		return func(ctx context.Context) []byte {
 			size := 0
-			if s.release() != nil {
+			held, err := s.release()
+			if held != nil {
 				size = s.shelf.Size(a)
 			}
-			if size > 0 && !s.budget.take(ctx, frontdoor.OwnerOf(ctx), size) {
+			if err == errUnread || size > 0 && !s.budget.take(ctx, frontdoor.OwnerOf(ctx), size) {
 				refused.Inc()
 				return []byte{release.Busy}
 			}
 			a.Length = uint32(size)
+			piece := s.shelf.Piece(a)
+			if len(piece) < size { // A failed read must not pass for the file's end.
+				return []byte{release.Busy}
+			}
 			sent.Add(int64(size))
-			return append([]byte{release.Served}, s.shelf.Piece(a)...)
+			return append([]byte{release.Served}, piece...)
 		}, nil
 	}
 	return door

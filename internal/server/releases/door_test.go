@@ -149,3 +149,32 @@ func TestAServerWarnsWhileEveryGatewayRefusesToNameItsRelease(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyWhatAServerWillOfferIsPublishedAndAnythingElseIsWarnedOf(t *testing.T) {
+	key := updatetest.NewKey()
+	files, right, wrong := updatetest.Release("v1.0.0", "hopscotch test/64", []byte("program"), key), update.Keys{key.Fingerprint()}, update.Keys{"SHA256:x"}
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		for _, c := range []struct {
+			cfg    Config
+			offers bool
+		}{{Config{Daily: 1e9}, false}, {Config{Keys: wrong, Daily: 1e9}, false}, {Config{Keys: right}, false}, {Config{Keys: right, Daily: 1e9}, true}} {
+			s := Open(c.cfg, dir, slog.New(slog.DiscardHandler), metrics.New())
+			door := s.AtDoor(frontdoor.Config{Metrics: metrics.New()})
+			s.release()
+			err := Publish(t.Context(), &update.Fetcher{Keys: right, Ways: func() []release.Way { return []release.Way{files.Way("")} }}, dir)
+			job, _ := door.Parse(release.Ask{Length: release.MaxPiece}.Encode())
+			head, _ := release.Open(job(t.Context()))
+			if (err == nil) != c.offers || (len(head) > 0) != c.offers {
+				t.Errorf("with %+v it offers %d bytes: %v", c.cfg, len(head), err)
+			}
+		}
+		for _, keys := range []update.Keys{nil, wrong} {
+			_, onShelf := Open(Config{Keys: keys}, dir, slog.New(slog.DiscardHandler), metrics.New()).release()
+			atGateway := Open(Config{Keys: keys}, t.TempDir(), slog.New(slog.DiscardHandler), metrics.New()).copyFrom(t.Context(), []release.Way{files.Way("")})
+			if onShelf != errDistrusted || atGateway != errDistrusted {
+				t.Errorf("with the keys %q it warns %v, and %v", keys, onShelf, atGateway)
+			}
+		}
+	})
+}

@@ -5,6 +5,8 @@
 package releases
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +26,7 @@ import (
 	"example.com/hopscotch/internal/update"
 )
 
-// Config sets up a Store. With no Keys, a server neither copies nor serves a release.
+// Config sets up a Store. With no Keys, a server neither copies nor serves a release, and only warns if there is one.
 type Config struct {
 	Keys  update.Keys
 	Every time.Duration // about how often to ask the gateways for a newer release
@@ -41,12 +43,19 @@ const (
 	mendEvery = 24 * time.Hour
 )
 
+var (
+	errRefused    = errors.New("it cannot tell whether there is a newer release, since the gateways are too busy to say: run \"hopscotchd publish\" here if there is")
+	errDistrusted = errors.New("a release has been published that is signed by no key that this server trusts, so it does not offer that: check its --release-key")
+	errUnread     = errors.New("it cannot read its release from the disk")
+)
+
 // ShelfIn returns where the role in dir keeps its copy.
 func ShelfIn(dir string) update.Shelf { return update.Shelf(filepath.Join(dir, "data", "release")) }
 
 // A Store is safe for concurrent use.
 type Store struct {
 	cfg     Config
+	dir     string
 	shelf   update.Shelf
 	log     *slog.Logger
 	budget  *budget
@@ -57,37 +66,50 @@ type Store struct {
 	read  time.Time
 	head  []byte // as it is on the shelf
 	held  *update.Release
+	fault error
 	files map[release.Name][]byte // that Shared has been asked for. They are all on the shelf
 }
 
 // Open returns the Store of the role in dir.
 func Open(cfg Config, dir string, log *slog.Logger, registry *metrics.Registry) *Store {
-	s := &Store{cfg: cfg, shelf: ShelfIn(dir), log: log, budget: newBudget(cfg.Daily)}
+	s := &Store{cfg: cfg, dir: dir, shelf: ShelfIn(dir), log: log, budget: newBudget(cfg.Daily)}
 	s.failure.Store(new(error))
-	registry.Warn("release", func() error { return *s.failure.Load() })
+	s.declare(cfg.Keys)
+	registry.Warn("release", func() error {
+		_, err := s.release()
+		return cmp.Or(err, *s.failure.Load())
+	})
 	return s
 }
 
-// release returns the one that is held, or nil.
-func (s *Store) release() *update.Release {
+// release returns the one that is held, or nil. With an error, the shelf has one that cannot be offered.
+func (s *Store) release() (*update.Release, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.read) < rereadEvery || len(s.cfg.Keys) == 0 {
-		return s.held
+	if time.Since(s.read) < rereadEvery {
+		return s.held, s.fault
 	}
 	s.read = time.Now()
 	head := s.shelf.Read(release.Head)
-	if string(head) != string(s.head) {
-		s.head, s.files = head, map[release.Name][]byte{}
+	switch {
+	case head == nil && s.shelf.Size(release.Ask{Name: release.Head, Length: 1}) > 0:
+		s.head, s.held, s.fault = nil, nil, errUnread
+	case len(head) == 0:
+		s.head, s.held, s.fault = nil, nil, nil
+	case !bytes.Equal(head, s.head):
+		s.head, s.files, s.fault = head, map[release.Name][]byte{}, errDistrusted
 		s.held, _ = s.cfg.Keys.Verify(head)
-		s.log.Info("offering a release", "version", s.held.Version())
+		if s.held != nil {
+			s.fault = nil
+			s.log.Info("offering a release", "version", s.held.Version())
+		}
 	}
-	return s.held
+	return s.held, s.fault
 }
 
 // Shared returns what is asked for, or nothing. All callers share its memory, so they must not change it.
 func (s *Store) Shared(a release.Ask) []byte {
-	if s.release() == nil {
+	if held, _ := s.release(); held == nil {
 		return nil
 	}
 	s.mu.Lock()
@@ -118,7 +140,7 @@ func (s *Store) Beside(bulletin func(name string) []byte) func(name string) []by
 
 // Follow copies each newer release from the gateways, until ctx ends.
 func (s *Store) Follow(ctx context.Context, network *record.Network, dial gatewayhttp.Dialer) {
-	for len(s.cfg.Keys) > 0 && host.Sleep(ctx, s.cfg.Every/2+rand.N(s.cfg.Every)) {
+	for s.cfg.Every > 0 && host.Sleep(ctx, s.cfg.Every/2+rand.N(s.cfg.Every)) {
 		err := s.copyNewer(ctx, network.Roster().Gateways, dial)
 		s.failure.Store(&err)
 	}
@@ -134,8 +156,6 @@ func (s *Store) copyNewer(ctx context.Context, gateways []record.Gateway, dial g
 	return s.copyFrom(ctx, ways)
 }
 
-var errRefused = errors.New("it cannot tell whether there is a newer release, since the gateways are too busy to say: run \"hopscotchd publish\" here if there is")
-
 func (s *Store) copyFrom(ctx context.Context, ways []release.Way) error {
 	var refused atomic.Bool
 	for i, way := range ways {
@@ -146,12 +166,15 @@ func (s *Store) copyFrom(ctx context.Context, ways []release.Way) error {
 		}
 	}
 	f := &update.Fetcher{Keys: s.cfg.Keys, Ways: func() []release.Way { return ways }}
-	held := s.release()
+	held, _ := s.release()
 	r, unanswered := f.Newest(ctx, held.Version(), false)
-	if unanswered != nil && refused.Load() { // Other checks say whether the gateways can be reached.
+	if unanswered != nil && refused.Load() && len(s.cfg.Keys) > 0 { // Other checks say whether the gateways can be reached.
 		return errRefused
 	}
 	if !r.After(held.Version()) {
+		if f.Distrusted() {
+			return errDistrusted
+		}
 		if held == nil || time.Since(s.stocked) < mendEvery {
 			return nil
 		}
