@@ -24,3 +24,9 @@ func Suits(link string, s Store) bool {
 	w, err := wallet.Decode(saved)
 	return err == nil && !w.Private && (len(w.Rosters) == 0 || w.Rosters[0].Hash() == parsed.Network)
 }
+
+// Reads reports whether this version can use what a Store has saved, as a later one may have written that.
+func Reads(saved []byte) bool {
+	_, err := wallet.Decode(saved)
+	return err == nil
+}

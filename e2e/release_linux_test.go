@@ -88,7 +88,10 @@ func TestTheReleaseToolsRefuseWhatNoProgramWouldTake(t *testing.T) {
 			grep 'RELEASE_TRUSTS cannot be used' said
 		done
 		RELEASE_KEY=key-cert.pub "$deploy/seal" certified v1.0.0 linux/amd64=/bin/true && exit 1
-		RELEASE_KEY=key "$deploy/seal" unnumbered v1.01.0 linux/amd64=/bin/true && exit 1
+		RELEASE_KEY=key "$deploy/seal" unnumbered v1.01.0 linux/amd64=/bin/true
 		RELEASE_KEY=key:spare "$deploy/seal" sound v1.0.0 linux/amd64=/bin/true
-		test "$(echo */*.update)" = sound/hopscotch-1.0.0.update`, t.TempDir())
+		go build -C "$deploy" -o "$PWD" ./verify
+		cat key.pub spare.pub | ./verify release sound/*.update
+		cat key.pub ca.pub | ./verify release sound/*.update && exit 1
+		! ./verify release unnumbered/*.update <key.pub`, t.TempDir())
 }

@@ -202,8 +202,8 @@ func TestAHandedOutFileConnectsAndUpdatesWhileTheDownloadSiteIsBlocked(t *testin
 	r.onPage("update-install", "Версия v2.0.0 установлена")
 	r.onPage("update-restart", "Подключено")
 	eventually(t, "the new version runs in the old one's place", func() error {
-		running, _ := exec.Command(fmt.Sprintf("/proc/%d/exe", r.Process.Pid), "version").Output()
-		return contains(running, "v2.0.0")
+		running, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", childOf(r.Process.Pid)))
+		return contains([]byte(running), "v2.0.0")
 	})
 	r.browses()
 	lift()
@@ -421,32 +421,4 @@ func TestOneGatewayCannotKeepAReleaseFromTheOtherServersByNamingALaterOne(t *tes
 	time.Sleep(2 * time.Second) // It has read its shelf.
 	save(t, "publish", "--release-key", p.fingerprint, "--dir", gateways[0].Dir, release)
 	p.awaitCopies(t, "v2.0.0", dirsOf(n.all("portal", "lifeline"))...)
-}
-
-func TestARelayGoesBackFromAReleaseThatFailsAsItStarts(t *testing.T) {
-	p := thePublisher(t)
-	n := newNetwork(t)
-	n.env = p.servers()
-	program, release, flags := p.install(t, "v1.0.0"), p.release(t, "v2.0.0"), filepath.Join(t.TempDir(), "relay.conf")
-	check(t, os.WriteFile(flags, nil, 0o600))
-	n.start()
-	relay := n.all("relay")[0]
-	n.kill(relay)
-	relay.program, relay.Args = program, append(relay.Args, "--auto-update", "--auto-update-within", "4s", "--config", flags)
-	n.run(relay)
-	n.healthy(relay)
-	said, _ := exec.Command(program, "update", "--dir", relay.Dir, n.link()).CombinedOutput()
-	check(t, contains(said, "give no link"))
-
-	check(t, os.WriteFile(flags, []byte("withdrawn true\n"), 0o600)) // Whatever starts next knows no such flag.
-	save(t, "publish", "--release-key", p.fingerprint, "--dir", n.all("gateway")[0].Dir, release)
-	logs := func(want string) {
-		eventually(t, "the log says: "+want, func() error { return contains(read(t, relay.Dir, "relay.log"), want) })
-	}
-	logs("v2.0.0 has failed, so the one before it is used again")
-	eventually(t, "that has met the flag too", relay.gone)
-	check(t, os.WriteFile(flags, nil, 0o600))
-	n.run(relay)
-	logs("was undone")
-	isVersion(t, program, "v1.0.0")
 }

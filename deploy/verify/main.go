@@ -1,4 +1,4 @@
-// Verify lets deploy/release and deploy/seal check their work with the code that the programs will use.
+// Verify lets deploy/release check its work with the code that the programs will use.
 //
 //	verify keys <KEYS           prints each public key's fingerprint, and the key without its comment
 //	verify release FILE <KEYS   fails unless a program that trusts any one of the keys can unpack all of a .update file

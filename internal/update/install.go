@@ -43,8 +43,11 @@ var (
 // A Program is one that is installed.
 type Program struct {
 	Name, System, Version string
-	Path                  string // with no symbolic link
+	Path                  string // its lasting name, with no symbolic link
 	Keys                  Keys
+
+	away, onTrial bool                            // it was run from another file than Path; from the one that is on trial
+	around        func(change func() error) error // lets tests fail each change to the disk
 }
 
 // Running describes this program. Call it before anything has replaced the file.
@@ -55,7 +58,12 @@ func Running(version string) Program {
 		p.Name = path.Base(info.Path)
 	}
 	file, _ := os.Executable()
-	p.Path, _ = filepath.EvalSymlinks(file)
+	real, err := filepath.EvalSymlinks(file)
+	if err == nil {
+		file = real
+	}
+	p.Path = lastingName(file)
+	p.away, p.onTrial = p.Path != file, filepath.Dir(p.Path) != filepath.Dir(file)
 	return p
 }
 
@@ -70,19 +78,6 @@ func (p Program) TakesReleases() error {
 	return nil
 }
 
-// workshop makes the folder where a download waits, beside the program. In a folder such as /tmp, another user may have been first.
-func (p Program) workshop() (Shelf, error) {
-	dir := filepath.Join(filepath.Dir(p.Path), "."+filepath.Base(p.Path)+"-update")
-	unmade := host.MakeDir(dir)
-	shop, unseen := os.Lstat(dir)
-	program, err := os.Stat(p.Path)
-	err = cmp.Or(unmade, unseen, err)
-	if err == nil && (!shop.IsDir() || !ownedLike(shop, program)) {
-		err = fmt.Errorf("%s is in the way, and is not yours, so remove it or move the program", dir)
-	}
-	return Shelf(dir), err
-}
-
 // Replaceable returns an error that says what to do, if the program cannot replace itself.
 func (p Program) Replaceable() error {
 	where := strings.ToLower(strings.ReplaceAll(p.Path, `\`, "/"))
@@ -94,15 +89,17 @@ func (p Program) Replaceable() error {
 		return errReadOnly
 	}
 	probe, err := os.MkdirTemp(filepath.Dir(p.Path), ".hopscotch-")
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return errNoRoom
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", errReadOnly, errors.Unwrap(err))
 	}
 	defer os.Remove(probe)
 	return checkPrivileges(p.Path, probe)
 }
 
-// Install fetches a release, and puts it in the program's place. The running process is not changed. If it fails
-// or is killed, the program is as it was, and the next call keeps what has come. Progress may be nil.
+// Install fetches a release, and puts it on trial from the program's next start: see [Program.Keep]. If it fails
+// or is killed, the program still works, and the next call keeps what has come. Progress may be nil.
 func (p Program) Install(ctx context.Context, f *Fetcher, r *Release, progress func(done, of int)) error {
 	if !r.After(p.Version) {
 		return errNotNewer
@@ -111,10 +108,11 @@ func (p Program) Install(ctx context.Context, f *Fetcher, r *Release, progress f
 	if err != nil {
 		return err
 	}
-	shop, err := p.workshop()
+	dir, err := p.makeFolder("update")
 	if err != nil {
 		return err
 	}
+	shop := Shelf(dir)
 	unlock, err := shop.lock(ctx, 0)
 	if err != nil {
 		return err
@@ -133,8 +131,15 @@ func (p Program) Update(ctx context.Context, f *Fetcher, r *Release, progress fu
 }
 
 func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf, progress func(done, of int)) error {
-	onDisk, err := p.try(ctx, p.Path)
-	if err == nil && !r.After(onDisk) { // Another process has replaced the file since this one started.
+	t, err := p.load()
+	if err != nil {
+		return err
+	}
+	named := "" // the version that has the name, which another process may have changed since this one started
+	if !t.inUse() {
+		named, _ = p.try(ctx, p.Path)
+	}
+	if t.inUse() && !r.After(t.Version) || !r.After(named) {
 		return nil
 	}
 	builds, err := f.Builds(ctx, r, shop)
@@ -164,7 +169,7 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	}
 	fresh := filepath.Join(string(shop), "new.exe") // Windows runs nothing else, and other systems do not mind.
 	defer os.Remove(fresh)
-	err = host.WriteFile(fresh, WithLink(program, link), old.Mode().Perm())
+	err = p.do(func() error { return host.WriteFile(fresh, WithLink(program, link), old.Mode().Perm()) })
 	if err == nil {
 		err = copyPrivileges(p.Path, fresh)
 	}
@@ -175,9 +180,10 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	if err != nil || version != r.version {
 		return cmp.Or(ctx.Err(), errNoStart)
 	}
-	p.removeEarlier()
-	os.Remove(p.aside(r.version)) // It has been undone before, and is given another chance.
-	return replace(p.Path, fresh, p.aside(cmp.Or(onDisk, p.Version)), os.Rename)
+	if named != "" {
+		p.setAside(named, old.Mode().Perm())
+	}
+	return p.admit(fresh, r)
 }
 
 // try runs a file, and returns its version if it is this program for this system. Every later version must answer in this form.

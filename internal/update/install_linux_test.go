@@ -2,12 +2,14 @@ package update
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -34,12 +36,26 @@ func installed(t *testing.T, link string) Program {
 	return p
 }
 
+// is fails unless the program's commands are now done by a file with that content.
 func (p Program) is(t *testing.T, file []byte) {
 	t.Helper()
-	got, err := os.ReadFile(p.Path)
+	got, err := os.ReadFile(cmp.Or(p.Successor(), p.Path))
 	if !bytes.Equal(got, file) {
 		t.Fatalf("the program is %q: %v", got, err)
 	}
+}
+
+// files lists all that is beside the program, but for the state and its locks.
+func (p Program) files() string {
+	var names []string
+	filepath.WalkDir(filepath.Dir(p.Path), func(_ string, e os.DirEntry, err error) error {
+		if err == nil && !e.IsDir() && !slices.Contains([]string{stateName, lockName, keptName}, e.Name()) {
+			names = append(names, e.Name())
+		}
+		return nil
+	})
+	slices.Sort(names)
+	return strings.Join(names, " ")
 }
 
 func (p Program) take(t *testing.T, files updatetest.Files) error {
@@ -50,20 +66,33 @@ func TestAnUpdateKeepsTheLinkAndTheModeAndOnlyTheVersionsThatMayBeNeeded(t *test
 	for _, link := range []string{"", "hopscotch://abc"} {
 		p := installed(t, link)
 		check(t, p.take(t, releaseOf("v1.1.0")))
-		check(t, p.take(t, releaseOf("v1.3.0")))
+		unproved := p
+		unproved.Version, unproved.away, unproved.onTrial = "v1.1.0", true, true
+		check(t, unproved.take(t, releaseOf("v1.3.0")))
 		check(t, p.take(t, releaseOf("v1.2.0"))) // by a process that is still of the first version
 		p.is(t, WithLink(script("v1.3.0"), link))
-		info, _ := os.Stat(p.Path)
-		entries, _ := os.ReadDir(filepath.Dir(p.Path))
-		if info.Mode().Perm() != 0o750 || len(entries) != 3 {
-			t.Errorf("its mode is %v, among %v", info.Mode(), entries)
+		if p.files() != "hopscotch hopscotch-v1.3.0 hopscotch.old-v1.0.0" {
+			t.Errorf("it keeps %s", p.files())
 		}
+		Program{Path: p.Path}.is(t, WithLink(script("v1.0.0"), link))
 		Program{Path: p.aside("v1.0.0")}.is(t, WithLink(script("v1.0.0"), link))
-		p.Version = "v1.3.0"
-		check(t, p.take(t, releaseOf("v1.4.0")))
-		entries, _ = os.ReadDir(filepath.Dir(p.Path))
-		if len(entries) != 2 || entries[1].Name() != "hopscotch.old-v1.3.0" {
-			t.Errorf("it keeps %v", entries)
+		check(t, p.promote("v1.3.0"))
+		Program{Path: p.Path}.is(t, WithLink(script("v1.3.0"), link))
+		info, _ := os.Stat(p.Path)
+		if info.Mode().Perm() != 0o750 || p.files() != "hopscotch" {
+			t.Errorf("its mode is %v, among %s", info.Mode(), p.files())
+		}
+	}
+}
+
+func TestEveryVersionKnowsTheProgramsName(t *testing.T) {
+	for _, name := range []string{"hopscotch", "Hopscotch (1).exe", "a.old-vintage"} {
+		p := Program{Path: filepath.Join(t.TempDir(), name)}
+		check(t, os.WriteFile(p.Path, nil, 0o700))
+		for _, file := range []string{p.Path, p.aside("v1.0.0-rc.1"), p.candidate("v1.1.0")} {
+			if lastingName(file) != p.Path {
+				t.Errorf("%s takes %s for its name", file, lastingName(file))
+			}
 		}
 	}
 }
@@ -133,6 +162,13 @@ func TestRootsUpdateKeepsTheOwnerAndTheCapabilities(t *testing.T) {
 	}
 	check(t, os.Chmod(p.Path, 0o755))
 	check(t, p.take(t, releaseOf("v2.0.0")))
+	for _, file := range []string{p.beside("trial"), p.inTrial(lockName)} {
+		info, err := os.Stat(file)
+		if err != nil || info.Sys().(*syscall.Stat_t).Uid != 1234 {
+			t.Errorf("the program's owner cannot use %s: %v", file, err)
+		}
+	}
+	check(t, p.promote("v2.0.0"))
 	var now syscall.Stat_t
 	got := make([]byte, 64)
 	n, err := syscall.Getxattr(p.Path, capabilities, got)
@@ -145,23 +181,22 @@ func TestRootsUpdateKeepsTheOwnerAndTheCapabilities(t *testing.T) {
 // This imitates Windows, by a rename that refuses to overwrite. No Windows has run it.
 func TestARunningProgramStepsAsideAndComesBackIfTheNewOneCannotMoveIn(t *testing.T) {
 	for _, failing := range []int{0, 2, 3} { // The first tries to overwrite.
-		p, renames := installed(t, ""), 0
-		fresh := filepath.Join(t.TempDir(), "new.exe")
-		check(t, os.WriteFile(fresh, script("v2.0.0"), 0o700))
-		err := replace(p.Path, fresh, p.aside(p.Version), func(from, to string) error {
-			_, absent := os.Stat(to)
+		dir, renames := t.TempDir(), 0
+		p, fresh := Program{Version: "v1.0.0", Path: filepath.Join(dir, "hopscotch.exe")}, filepath.Join(t.TempDir(), "new.exe")
+		check(t, errors.Join(os.WriteFile(p.Path, script("v1.0.0"), 0o700), os.WriteFile(fresh, script("v2.0.0"), 0o700)))
+		p.around = func(rename func() error) error {
 			renames++
-			if absent == nil || renames == failing {
-				return os.ErrPermission
+			if renames == 1 || renames == failing {
+				return &os.LinkError{Err: os.ErrPermission}
 			}
-			return os.Rename(from, to)
-		})
+			return rename()
+		}
+		err := p.replace(fresh)
 		p.is(t, script(map[bool]string{true: "v2.0.0", false: "v1.0.0"}[failing == 0]))
 		p.Version = "v2.0.0"
 		p.removeEarlier()
-		entries, _ := os.ReadDir(filepath.Dir(p.Path))
-		if (err == nil) != (failing == 0) || len(entries) != 1 {
-			t.Errorf("when rename %d fails: %v, leaving %v", failing, err, entries)
+		if (err == nil) != (failing == 0) || p.files() != "hopscotch.exe" {
+			t.Errorf("when rename %d fails: %v, leaving %s", failing, err, p.files())
 		}
 	}
 }
@@ -275,8 +310,6 @@ func TestRelaysUpdateAtSpreadOutTimes(t *testing.T) {
 		var watchers []*Watcher
 		for range relays {
 			w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(releaseOf("v2.0.0").Way("")).Ways, Spread: spread}
-			check(t, memory(w.Dir).put(release.Head, releaseOf("v2.0.0")[release.Head]))
-			check(t, os.Chtimes(memory(w.Dir).path(release.Head), began, began)) // The disk has the true clock.
 			ctx, stop := context.WithCancel(t.Context())
 			w.Log, w.Restart = slog.New(slog.DiscardHandler), func() { restarts <- time.Since(began); stop() }
 			watchers = append(watchers, w)
@@ -287,7 +320,7 @@ func TestRelaysUpdateAtSpreadOutTimes(t *testing.T) {
 		for range relays - 1 {
 			last = <-restarts
 		}
-		if first < spread/4 || last > spread+2*time.Minute || last-first < spread/4 {
+		if first < spread/4 || last > spread+4*time.Minute || last-first < spread/4 {
 			t.Errorf("they restarted after %v to %v", first, last)
 		}
 		for _, w := range watchers {
@@ -315,38 +348,118 @@ func TestAWithheldReleaseDoesNotStrandAClientThatIsTooOld(t *testing.T) {
 	})
 }
 
-func TestAReleaseThatFailsIsUndoneUntilItHasWorkedAndIsNotInstalledAgainUnasked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		old, ways := installed(t, ""), fetcher(releaseOf("v2.0.0").Way("")).Ways
-		runs := func(p Program, ways func() []release.Way) {
-			w := &Watcher{Program: p, Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: ways, Spread: time.Hour}
-			w.Restart = func() { t.Error("it restarted") }
-			check(t, memory(w.Dir).put(release.Head, releaseOf("v2.0.0")[release.Head]))
-			check(t, os.Chtimes(memory(w.Dir).path(release.Head), time.Now(), time.Now())) // The disk has the true clock.
-			defer run(t, w)()
-			time.Sleep(24 * time.Hour)
-		}
-		fresh := old
-		fresh.Version = "v2.0.0"
-		check(t, old.take(t, releaseOf("v2.0.0")))
-		runs(fresh, fetcher().Ways)
-		if !fresh.Undo() || old.Undo() {
-			t.Fatal("it should go back, once")
-		}
-		runs(old, ways)
-		old.is(t, script("v1.0.0"))
+// unattended runs a relay's watcher for a time at most, and returns how long it ran before it restarted, or 0.
+func unattended(t *testing.T, p Program, spread, most time.Duration, files updatetest.Files) (took time.Duration) {
+	ctx, stop := context.WithTimeout(t.Context(), most)
+	defer stop()
+	began := time.Now()
+	w := &Watcher{Program: p, Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(files.Way("")).Ways, Spread: spread, Log: slog.New(slog.DiscardHandler)}
+	w.Restart = func() { took = time.Since(began); stop() }
+	check(t, memory(w.Dir).put(release.Head, files[release.Head]))
+	check(t, os.Chtimes(memory(w.Dir).path(release.Head), time.Time{}, began.AddDate(-1, 0, 0))) // No date counts.
+	w.Run(ctx)
+	return took
+}
 
-		check(t, old.take(t, releaseOf("v2.0.0")))
-		runs(fresh, ways)
-		entries, _ := os.ReadDir(filepath.Dir(old.Path))
-		if fresh.Undo() || len(entries) != 1 {
-			t.Errorf("a version that has worked keeps %v", entries)
+func TestTheWaitIsTimeThatHasPassedSinceThatVeryReleaseWasHeardOf(t *testing.T) {
+	const spread = 4 * time.Hour
+	first, again := releaseOf("v2.0.0"), updatetest.Release("v2.0.0", build, append(script("v2.0.0"), "other code"...), publisher)
+	for name, c := range map[string]struct {
+		next   updatetest.Files
+		spoil  func(*Program)
+		goesOn bool
+	}{
+		"the same release":           {first, func(*Program) {}, true},
+		"a later one":                {releaseOf("v3.0.0"), func(*Program) {}, false},
+		"other code of that version": {again, func(*Program) {}, false},
+		"a damaged state":            {first, func(p *Program) { os.Truncate(p.inTrial(stateName), 30) }, false},
+		"a later one, when the first writes fail": {releaseOf("v3.0.0"), func(p *Program) {
+			mended := time.Now().Add(spread / 8)
+			p.around = func(change func() error) error {
+				if time.Now().Before(mended) {
+					return syscall.ENOSPC
+				}
+				return change()
+			}
+		}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := installed(t, "")
+			_, err := p.step(func(now trial) (trial, error) { return now.heard(verify(t, first), spread), nil })
+			check(t, err)
+			c.spoil(&p)
+			took := unattended(t, p, spread, 2*spread, c.next)
+			if took == 0 || c.goesOn != (took < spread/4) {
+				t.Errorf("with %s it restarted after %v", name, took)
+			}
+		})
+	}
+}
+
+func TestARelayThatIsOftenRestartedUpdatesButNoSooner(t *testing.T) {
+	const spread, life = 4 * time.Hour, 35 * time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		p, began := installed(t, ""), time.Now()
+		for unattended(t, p, spread, life, releaseOf("v2.0.0")) == 0 {
+			if time.Since(began) > 2*spread {
+				t.Fatal("it never updates")
+			}
 		}
-		check(t, os.WriteFile(fresh.aside("v1.0.0"), nil, 0o755))
-		if os.Chown(fresh.aside("v1.0.0"), 1234, 1234) == nil && fresh.Undo() {
-			t.Error("it went back to another user's file")
+		if time.Since(began) < spread/4 {
+			t.Errorf("it restarted after %v", time.Since(began))
 		}
-		fresh.is(t, script("v2.0.0"))
+	})
+}
+
+func TestAFailedReleaseIsInstalledAgainAfterWaitsThatDouble(t *testing.T) {
+	const spread = 4 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		p, files := installed(t, ""), releaseOf("v2.0.0")
+		check(t, p.take(t, files))
+		for _, c := range []struct {
+			strikes int
+			wait    time.Duration
+		}{{mishap, spread / 8}, {mishap, spread / 4}, {mishap, spread / 2}, {crash, 64 * spread}} {
+			_, err := p.step(func(now trial) (trial, error) { return now.failed("v2.0.0", c.strikes), nil })
+			check(t, err)
+			p.is(t, script("v1.0.0"))
+			took := unattended(t, p, spread, min(c.wait, spread)+15*time.Minute, files)
+			if c.wait <= spread && took < c.wait || c.wait > spread && took > 0 {
+				t.Errorf("it restarted after %v, and not %v", took, c.wait)
+			}
+		}
+		if unattended(t, p, spread, 2*spread, releaseOf("v2.0.1")) == 0 {
+			t.Error("it did not take the mended release")
+		}
+	})
+}
+
+func TestThePageFollowsTheDisk(t *testing.T) {
+	p := installed(t, "")
+	dir := filepath.Dir(p.Path)
+	if syscall.Mount("none", dir, "tmpfs", 0, "nr_inodes=20") != nil {
+		t.Skip("this needs to mount a small disk")
+	}
+	defer syscall.Unmount(dir, syscall.MNT_DETACH)
+	check(t, os.WriteFile(p.Path, script("v1.0.0"), 0o700))
+	for i := range 20 {
+		os.MkdirAll(filepath.Join(dir, "junk", fmt.Sprint(i)), 0o700)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := &Watcher{Program: p, Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(releaseOf("v2.0.0").Way("")).Ways, Restart: func() {}}
+		defer run(t, w)()
+		then := func(err error, want string) {
+			t.Helper()
+			check(t, err)
+			time.Sleep(time.Minute)
+			w.says(t, want)
+		}
+		then(nil, "too little room")
+		then(os.RemoveAll(filepath.Join(dir, "junk")), installButton)
+		then(p.take(t, releaseOf("v2.0.0")), restartButton)
+		_, err := p.step(func(now trial) (trial, error) { return now.failed("v2.0.0", crash), nil })
+		then(err, "v2.0.0 failed")
+		w.says(t, installButton)
 	})
 }
 

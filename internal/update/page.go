@@ -21,11 +21,11 @@ func (w *Watcher) Sections(l phrase.Language) []statuspage.Section {
 	say := func(text string) { box.Text = append(box.Text, text) }
 	offer := func(name, label string) { box.Buttons = []statuspage.Button{{Name: name, Label: label}} }
 	switch {
-	case s.installed && w.Restart != nil:
-		say(l.Say("Version %s is installed. Restart Hopscotch to use it. That ends downloads and calls, and closes the protected browser. This page then has a new address.", s.newest.version))
+	case s.installed != "" && w.Restart != nil:
+		say(l.Say("Version %s is installed. Restart Hopscotch to use it. That ends downloads and calls, and closes the protected browser. This page then has a new address.", s.installed))
 		offer(restartButton, l.Say("Restart now"))
-	case s.installed:
-		say(l.Say("Version %s is installed. It is used from the next time that you start Hopscotch.", s.newest.version))
+	case s.installed != "":
+		say(l.Say("Version %s is installed. It is used from the next time that you start Hopscotch.", s.installed))
 	case s.cancel != nil:
 		say(l.Say("Downloading the update: %d%%. You can go on using Hopscotch.", s.percent))
 		offer(cancelButton, l.Say("Stop the download"))
@@ -39,8 +39,11 @@ func (w *Watcher) Sections(l phrase.Language) []statuspage.Section {
 	case w.TooOld():
 		say(l.Say("Hopscotch can fetch a newer version through its own network, even without a relay."))
 		offer(installButton, l.Say("Install the update"))
-	default:
+	case s.setback == "":
 		return nil
+	}
+	if s.setback != "" && s.cancel == nil {
+		say(l.Say("Version %s failed, or was stopped by force, before it had shown that it works. So the one before it is in use.", s.setback))
 	}
 	if s.err != nil {
 		box.Mood = statuspage.Failing
@@ -57,12 +60,12 @@ func (w *Watcher) Sections(l phrase.Language) []statuspage.Section {
 func (w *Watcher) Press(button, _ string) error {
 	s := w.snapshot()
 	switch {
-	case (button == installButton || button == directButton) && s.cancel == nil && !s.installed:
+	case (button == installButton || button == directButton) && s.cancel == nil && s.installed == "":
 		w.change(func(s *state) { s.directly = button == directButton })
 		host.Wake(w.wanted)
 	case button == cancelButton && s.cancel != nil:
 		s.cancel()
-	case button == restartButton && s.installed && w.Restart != nil:
+	case button == restartButton && s.installed != "" && w.Restart != nil:
 		w.Restart()
 	}
 	return nil

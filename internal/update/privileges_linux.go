@@ -2,7 +2,6 @@ package update
 
 import (
 	"errors"
-	"os"
 	"syscall"
 )
 
@@ -17,13 +16,9 @@ func checkPrivileges(program, scratch string) error {
 	return nil
 }
 
-// copyPrivileges gives a file another's capabilities and, if root runs it, that one's owner.
+// copyPrivileges gives a file another's owner and capabilities.
 func copyPrivileges(from, to string) error {
-	var old syscall.Stat_t
-	err := syscall.Stat(from, &old)
-	if err == nil && os.Geteuid() == 0 && old.Uid+old.Gid != 0 {
-		err = os.Lchown(to, int(old.Uid), int(old.Gid))
-	}
+	err := copyOwner(from, to)
 	value := make([]byte, 64)
 	n, lacks := syscall.Getxattr(from, capabilities, value)
 	if lacks != nil {

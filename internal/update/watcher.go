@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,10 +22,6 @@ const (
 	tryEvery, tooOldEvery = time.Minute, 10 * time.Minute
 	// wakeEvery is how often it notices that it has a way again, or has become too old. That uses no network.
 	wakeEvery = 10 * time.Second
-
-	// DefaultSpread is the longest that a relay waits before it installs a release unattended. It waits at least a quarter
-	// of that, in which a bad release can be replaced.
-	DefaultSpread = 96 * time.Hour
 )
 
 var errNoneYet = errors.New("no server offers a newer version yet")
@@ -34,7 +29,7 @@ var errNoneYet = errors.New("no server offers a newer version yet")
 // A Watcher looks for releases while a client or a relay runs, and installs one on request. It is safe for concurrent use.
 type Watcher struct {
 	Program Program
-	Dir     string // the role's. The newest head is kept there, so that no server can offer an older one later
+	Dir     string // the role's. The newest head is kept there, so that the notice outlasts a restart
 	Ways    func() []release.Way
 	TooOld  func() bool
 	Log     *slog.Logger
@@ -50,13 +45,15 @@ type Watcher struct {
 
 // state is all that the page shows.
 type state struct {
-	newest             *Release // nil unless it is newer than the program
-	obstacle           error    // to replacing the program
-	cancel             func()   // nil unless it is at work for the person
-	percent            int
-	installed          bool
-	heldBack, directly bool  // the hidden ways have failed; the person has allowed the others
-	err                error // of the last thing that the person asked for
+	newest    *Release // nil unless it is newer than the program
+	installed string   // a newer version that is used from the next start
+	setback   string   // one that has been tried, and has failed
+	obstacle  error    // to replacing the program
+	cancel    func()   // nil unless it is at work for the person
+	percent   int
+	err       error // of the last thing that the person asked for
+	heldBack  bool  // that might work by a direct way
+	directly  bool  // the person has allowed those
 }
 
 func memory(dir string) Shelf { return Shelf(filepath.Join(dir, "data", "newest-release")) }
@@ -112,13 +109,15 @@ func (w *Watcher) fetcher(direct bool) *Fetcher {
 // Run returns when ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
 	w.learn(w.Program.Known(w.Dir))
+	w.refresh()
 	scale := func(d time.Duration) time.Duration { // A short spread shortens all waits.
 		if w.Spread > 0 {
 			d = min(d, w.Spread/4)
 		}
 		return d/2 + rand.N(d+1)
 	}
-	delay := w.Spread - rand.N(w.Spread*3/4+1)
+	wait := newCountdown(w.Program, w.Spread)
+	var attempted time.Time                 // to install unattended
 	var tried, answered, sufficed time.Time // the last is when it was last not too old
 	for retry, again, soon := scale(tryEvery), scale(lookEvery), scale(tooOldEvery); ; {
 		select {
@@ -129,6 +128,7 @@ func (w *Watcher) Run(ctx context.Context) {
 			continue
 		case <-time.After(scale(wakeEvery)):
 		}
+		w.refresh()
 		tooOld := w.TooOld() && w.snapshot().newest == nil
 		// The wall clock counts the time for which a laptop has slept.
 		since := func(t time.Time) time.Duration { return time.Since(t.Round(0)).Abs() }
@@ -136,22 +136,49 @@ func (w *Watcher) Run(ctx context.Context) {
 		if !tooOld {
 			sufficed = time.Now() // Everyone becomes too old at once, and must not ask at once.
 		}
-		due := since(answered) >= again || min(since(answered), since(sufficed)) >= soon
+		ripe := wait.due() && time.Since(attempted) >= again
+		due := ripe || since(answered) >= again || min(since(answered), since(sufficed)) >= soon
 		if !due || since(tried) < retry || len(f.Ways()) == 0 {
 			continue
 		}
-		r, err := w.Program.Find(ctx, f, w.snapshot().newest, false)
+		r, err := w.Program.Find(ctx, f, nil, false)
 		tried, retry = time.Now(), scale(min(2*retry, tooOldEvery))
 		if err != nil {
 			continue
 		}
 		answered, retry, again, soon = tried, scale(tryEvery), scale(lookEvery), scale(tooOldEvery)
-		w.Program.removeEarlier()
+		worked.Store(true)
+		if !w.Program.away {
+			w.Program.removeEarlier()
+		}
 		w.learn(r)
-		if r != nil && w.Spread > 0 {
-			again = min(again, w.installIfDue(ctx, f, r, delay))
+		if w.Spread > 0 {
+			wait.offer(r)
+		}
+		if ripe && wait.due() { // It is still the one on offer.
+			attempted = time.Now()
+			w.installUnattended(ctx, f, r)
 		}
 	}
+}
+
+// refresh looks at the disk, where another process may have installed a version, or made room.
+func (w *Watcher) refresh() {
+	s := w.snapshot()
+	if s.obstacle != nil {
+		s.obstacle = w.Program.Replaceable()
+	}
+	t, _ := w.Program.load()
+	w.change(func(now *state) {
+		now.obstacle, now.setback = s.obstacle, ""
+		switch {
+		case t.Version == w.Program.Version:
+		case t.inUse() && (now.installed != "" || !now.newest.After(t.Version)):
+			now.installed = t.Version
+		case t.Stage == failed:
+			now.installed, now.setback = "", t.Version
+		}
+	})
 }
 
 // learn takes a release that is newer than the program, or nil.
@@ -163,30 +190,8 @@ func (w *Watcher) learn(r *Release) {
 		memory(w.Dir).put(release.Head, r.head) // If that fails, it is learnt again after a restart.
 	}
 	obstacle := w.Program.Replaceable()
-	w.change(func(s *state) { s.newest, s.obstacle, s.installed = r, obstacle, false })
+	w.change(func(s *state) { s.newest, s.obstacle, s.installed = r, obstacle, "" })
 	w.Log.Info("a newer version is available; leave this running while you update", "version", r.version, "run", "hopscotch update --dir "+Quote(w.Dir))
-}
-
-// installIfDue installs a release and restarts, if it was learnt of a delay ago. It returns when to look again.
-func (w *Watcher) installIfDue(ctx context.Context, f *Fetcher, r *Release, delay time.Duration) time.Duration {
-	if w.Program.wasUndone(r) {
-		w.Log.Warn(`the new version failed as it started, and was undone; "hopscotch update" tries it again`, "version", r.version)
-		return lookEvery
-	}
-	learnt, err := os.Stat(memory(w.Dir).path(release.Head))
-	if err == nil && time.Since(learnt.ModTime()).Abs() < delay {
-		return delay - time.Since(learnt.ModTime()).Abs()
-	}
-	if err == nil {
-		err = w.Program.Install(ctx, f, r, nil)
-	}
-	if err == nil {
-		w.Log.Info("restarting as the new version", "version", r.version)
-		w.Restart()
-	} else if ctx.Err() == nil {
-		w.Log.Warn("could not update, and will try again", "err", err)
-	}
-	return lookEvery
 }
 
 // install does what the person has asked for.
@@ -206,9 +211,9 @@ func (w *Watcher) install(ctx context.Context) {
 		r, err = w.Program.Update(ctx, f, r, func(done, of int) { w.change(func(s *state) { s.percent = 100 * done / of }) })
 	}
 	w.change(func(s *state) {
-		s.cancel, s.installed, s.heldBack = nil, err == nil, f.HeldBack(err)
-		if s.installed {
-			s.newest = r
+		s.cancel, s.heldBack = nil, f.HeldBack(err)
+		if err == nil {
+			s.installed, s.setback = r.version, ""
 		}
 		if ctx.Err() == nil {
 			s.err = err

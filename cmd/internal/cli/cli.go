@@ -25,8 +25,10 @@ type Program struct {
 	Name, About string
 	Commands    []Command
 	Default     string // the command to run if none is named; without one they are listed
-	// Undo, if not nil, may put back the version whose [Restart] started this one, which has failed. It returns its file.
-	Undo func() (program string, ok bool)
+	// Successor, if not nil, returns the file of a newer version that takes this program's commands, or "".
+	Successor func() string
+	// Keep, if not nil, is called in place of that for a role, with its flags. It reports whether another version has run the role.
+	Keep func(ctx context.Context, role string, fs *Flags) (status int, done bool)
 }
 
 // A Command is one subcommand.
@@ -56,37 +58,64 @@ func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 // a clean stop, ExitUsage for a wrong command line, and 1 for any other failure.
 func (p Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	if keeper == 0 {
+		context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	} else {
+		go endWithKeeper() // That passes on a signal which a terminal or systemd has sent to both.
+	}
 	os.Exit(p.runOrRestart(ctx, arguments()))
 }
 
 func (p Program) run(ctx context.Context, args []string) (status int) {
-	switch {
-	case len(args) == 0 && p.Default != "":
-		args = []string{p.Default}
-	case len(args) == 0:
-		p.printCommands(os.Stderr)
-		return ExitUsage
-	case slices.Contains([]string{"help", "-h", "--help"}, args[0]):
-		p.printCommands(os.Stdout)
-		return 0
-	case args[0] == "version" || args[0] == "--version":
-		fmt.Printf("%s %s %s %s/%s\n", p.Name, Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-		return 0
-	case strings.HasPrefix(args[0], "-") && p.Default != "":
+	restart.settings = takeSettings()
+	isHelp := len(args) > 0 && slices.Contains([]string{"help", "-h", "--help"}, args[0])
+	isVersion := len(args) > 0 && (args[0] == "version" || args[0] == "--version")
+	if p.Default != "" && !isHelp && !isVersion && (len(args) == 0 || strings.HasPrefix(args[0], "-")) {
 		args = append([]string{p.Default}, args...)
 	}
-	i := slices.IndexFunc(p.Commands, func(c Command) bool { return c.Name == args[0] })
-	if i < 0 {
-		fmt.Fprintf(os.Stderr, "%s: unknown command\n\n", p.Name) // What was typed may be a password.
-		p.printCommands(os.Stderr)
-		return ExitUsage
+	i := slices.IndexFunc(p.Commands, func(c Command) bool { return len(args) > 0 && c.Name == args[0] })
+	if i >= 0 {
+		return p.runCommand(ctx, p.Commands[i], args)
 	}
-	c, name := p.Commands[i], p.Name+" "+args[0]
-	fs := &Flags{FlagSet: flag.NewFlagSet(c.Name, flag.ContinueOnError), config: takeSettings()}
+	status, done := p.handOver()
+	switch {
+	case done:
+		return status
+	case isHelp:
+		p.printCommands(os.Stdout)
+		return 0
+	case isVersion:
+		fmt.Printf("%s %s %s %s/%s\n", p.Name, Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		return 0
+	case len(args) > 0:
+		fmt.Fprintf(os.Stderr, "%s: unknown command\n\n", p.Name) // What was typed may be a password.
+	}
+	p.printCommands(os.Stderr)
+	return ExitUsage
+}
+
+func (p Program) handOver() (status int, done bool) {
+	if p.Successor == nil {
+		return 0, false
+	}
+	return HandOver(p.Successor())
+}
+
+func (p Program) runCommand(ctx context.Context, c Command, args []string) (status int) {
+	name := p.Name + " " + c.Name
+	fs := &Flags{FlagSet: flag.NewFlagSet(c.Name, flag.ContinueOnError), config: restart.settings}
 	act := c.Setup(fs)
 	err := fs.parse(args[1:], c.Arg)
 	restart.settings = fs.config
+	var done bool
+	if err == nil && fs.role != "" && p.Keep != nil {
+		status, done = p.Keep(ctx, fs.role, fs)
+	} else {
+		status, done = p.handOver() // That may know flags which this version does not.
+	}
+	if done {
+		return status
+	}
 	if err == nil {
 		err = act(ctx)
 	}

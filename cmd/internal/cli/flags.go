@@ -22,6 +22,7 @@ type Flags struct {
 
 	args   []string // as parse was given them
 	wanted string
+	role   string  // if the command keeps running
 	config *Config // as it was read, or was handed over by a restart
 }
 

@@ -90,6 +90,7 @@ type Process struct {
 // Process declares the flags of every command that keeps running. The action that it
 // returns locks the directory and serves the metrics while it calls run.
 func (fs *Flags) Process(role string, run func(context.Context, Process) error) Action {
+	fs.role = role
 	dir, h := fs.Dir(role), fs.Host()
 	h.BindLookups = role == "client"                    // as in ClientHost
 	if shared := os.Getenv(handoff.Env); shared != "" { // by "hopscotchd standalone"

@@ -7,8 +7,10 @@ import (
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/panel"
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/statuspage"
+	"example.com/hopscotch/internal/update"
 )
 
 var pageCommand = cli.Command{
@@ -48,6 +50,10 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	if statuspage.URL(p.Dir) == "" {
 		return errors.New(`there is no page to open; "hopscotch connect LINK" needs none`)
 	}
+	go update.Beat(ctx, func() bool {
+		controls.Page(phrase.English) // It returns unless the page or its client has hung.
+		return true
+	})
 	connectAtOnce(p.Dir, controls.Press)
 	showPage(ctx, p.Dir)
 	<-ctx.Done()

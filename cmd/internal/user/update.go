@@ -20,9 +20,6 @@ import (
 // self is found as the program starts, since an update moves its file.
 var self = update.Running(cli.Version())
 
-// UndoUpdate is the [cli.Program.Undo] of the users' program.
-func UndoUpdate() (program string, ok bool) { return self.Path, self.Undo() }
-
 var updateCommand = cli.Command{
 	Name:    "update",
 	Arg:     "[LINK|FILE]",
@@ -34,7 +31,8 @@ see your address, however old this version is. Give a LINK if you have never con
 the gateways that you know are blocked. Give a release's .update FILE to use no network at all.
 
 If it fails or is stopped, this version still works, and the next run goes on from there.
-A client or relay that is running uses the new version from its next start.`,
+A client or relay that is running uses the new version from its next start. This version
+watches it then, and takes over again if it fails before it has shown that it works.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("client"), fs.ClientHost()
 		onlyCheck := fs.Bool("check", false, "only say whether there is a newer version")
@@ -89,12 +87,13 @@ A client or relay that is running uses the new version from its next start.`,
 }
 
 // watch looks for releases, and lends its ways to "hopscotch update", until stop is called.
-func watch(ctx context.Context, p cli.Process, w *update.Watcher) (stop func()) {
+func watch(ctx context.Context, p cli.Process, w *update.Watcher, alive func() bool) (stop func()) {
 	w.Program, w.Dir, w.Log = self, p.Dir, p.Log
 	noteRoute(p)
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { w.Run(ctx) })
+	tasks.Go(func() { update.Beat(ctx, alive) })
 	tasks.Go(func() { lendWays(ctx, p, w.Ways) })
 	return func() {
 		cancel()
@@ -111,7 +110,10 @@ func (c *connection) watchReleases(ctx context.Context, p cli.Process, user *cli
 	if !c.tun && c.tor == nil { // A stop would put the machine online without the tunnel, or end Tor's transport.
 		w.Restart = func() { cli.Restart(self.Path, nil) }
 	}
-	return []panel.Part{w}, watch(ctx, p, w)
+	return []panel.Part{w}, watch(ctx, p, w, func() bool {
+		user.Status() // It returns unless the client has hung.
+		return true
+	})
 }
 
 // relayUpdates are a relay's flags about updates.
@@ -141,7 +143,8 @@ func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config)
 			w.Spread, w.Restart = u.spread, func() { cli.Restart(self.Path, relay.ErrVanish) }
 			err = self.Replaceable()
 		}
-		defer watch(ctx, p, w)()
+		defer watch(ctx, p, w, func() bool { return len(w.Ways()) > 0 })()
+		p.Metrics.Warn("new version", self.Setback)
 	}
 	if err != nil && u.unattended {
 		p.Log.Warn("--auto-update cannot work", "err", err)
@@ -152,6 +155,10 @@ func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config)
 
 // printNewer tells of a release that the role in dir has learnt of.
 func printNewer(dir string) {
+	setback := self.Setback()
+	if setback != nil {
+		fmt.Println("Note:", setback)
+	}
 	r := self.Known(dir)
 	if r != nil {
 		fmt.Printf("Version %s is available: leave this running, and run: hopscotch update --dir %s\n", r.Version(), update.Quote(dir))

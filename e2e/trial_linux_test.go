@@ -1,0 +1,139 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// childOf returns a process's child, or 0.
+func childOf(pid int) int {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list)
+		for child := range strings.FieldsSeq(string(text)) {
+			found, _ := strconv.Atoi(child)
+			return found
+		}
+	}
+	return 0
+}
+
+// flawed returns a release that has none of our code. It says its version, and does anything else by a line of the shell.
+func (p publisher) flawed(t *testing.T, version, role string) string {
+	out, program := t.TempDir(), filepath.Join(t.TempDir(), "hopscotch")
+	check(t, os.WriteFile(program, fmt.Appendf(nil, "#!/bin/sh\n[ \"$1\" != version ] || exec echo hopscotch %s go1 linux/%s\n%s\n", version, runtime.GOARCH, role), 0o700))
+	shell(t, `RELEASE_KEY=$1 ../deploy/seal "$2" "$3" "$4"`, filepath.Join(p.dir, "key"), out, version, "linux/"+runtime.GOARCH+"="+program)
+	return filepath.Join(out, "hopscotch-"+version[1:]+".update")
+}
+
+func (m *member) runsVersion(t *testing.T, version string) {
+	t.Helper()
+	eventually(t, "it runs "+version, func() error {
+		page, _ := get("", "http://"+m.Addrs["metrics"]+"/metrics")
+		return contains([]byte(page), `version="`+version+`"`)
+	})
+}
+
+func TestARelayGoesBackFromReleasesThatPanicOrHangAndTakesTheMendedOne(t *testing.T) {
+	p := thePublisher(t)
+	n := newNetwork(t)
+	n.env = p.servers()
+	program, mended, flags := p.install(t, "v1.0.0"), p.release(t, "v2.0.0"), filepath.Join(t.TempDir(), "relay.conf")
+	check(t, os.WriteFile(flags, []byte("auto-update\nauto-update-within 8s\n"), 0o600))
+	n.start()
+	relay := n.all("relay")[0]
+	n.kill(relay)
+	relay.program, relay.Args = program, append(relay.Args, "--config", flags)
+	n.run(relay)
+	n.healthy(relay)
+	check(t, os.Remove(flags)) // Every restart has the settings that it ran with.
+	said, _ := exec.Command(program, "update", "--dir", relay.Dir, n.link()).CombinedOutput()
+	check(t, contains(said, "give no link"))
+
+	publish := func(release, wantInLog string) {
+		save(t, "publish", "--release-key", p.fingerprint, "--dir", n.all("gateway")[0].Dir, release)
+		eventually(t, "the log says: "+wantInLog, func() error { return contains(read(t, relay.Dir, "relay.log"), wantInLog) })
+	}
+	publish(p.flawed(t, "v1.1.0", "exit 2"), "v1.1.0 has failed, so the one before it is used again")
+	relay.runsVersion(t, "v1.0.0")
+	isVersion(t, program, "v1.0.0")
+	eventually(t, "it warns", func() error {
+		page, err := get("", "http://"+relay.Addrs["metrics"]+"/healthz")
+		return contains(fmt.Append(nil, page, err), "v1.1.0 failed")
+	})
+	publish(p.flawed(t, "v1.2.0", "exec sleep 600"), `restarting as the new version" version=v1.2.0`)
+	publish(mended, "no sign of life")
+	relay.runsVersion(t, "v2.0.0")
+	eventually(t, "the new version has the name, and stands in for its child", func() error {
+		running, _ := exec.Command(fmt.Sprintf("/proc/%d/exe", relay.Process.Pid), "version").Output()
+		left, _ := filepath.Glob(filepath.Join(filepath.Dir(program), "*", "hopscotch*"))
+		if len(left) > 0 {
+			return fmt.Errorf("it keeps %v", left)
+		}
+		return contains(running, "v2.0.0")
+	})
+
+	// The next update adds no process, and the first one can still stop it.
+	publish(p.flawed(t, "v2.1.0", "exit 2"), "v2.1.0 has failed")
+	relay.runsVersion(t, "v2.0.0")
+	if relay.gone() == nil || childOf(relay.Process.Pid) != 0 {
+		t.Error("it is not the one process that it was")
+	}
+	n.end(syscall.SIGTERM, relay)
+}
+
+func TestAClientGoesBackAfterAKillAndKeepsItsWalletFromAVersionThatRewritesIt(t *testing.T) {
+	p := thePublisher(t)
+	program, release := p.install(t, "v1.0.0"), p.release(t, "v2.0.0")
+	n := startDemo(t)
+	user, identity := n.client, n.wallet().Identity.Seed
+	n.end(syscall.SIGTERM, user)
+	user.program = program
+	installs := func(release string) {
+		said, err := exec.Command(program, "update", "--dir", user.Dir, release).CombinedOutput()
+		check(t, errors.Join(err, contains(said, "Installed")))
+	}
+	startsAs := func(version string) {
+		t.Helper()
+		n.run(user)
+		user.runsVersion(t, version)
+		n.browse(user)
+		if n.wallet().Identity.Seed != identity {
+			t.Fatal("it has another identity")
+		}
+	}
+	data := filepath.Join(user.Dir, "data")
+	installs(p.flawed(t, "v1.1.0", fmt.Sprintf("echo a later format >'%s/wallet'; exit 2", data)))
+	startsAs("v1.0.0")
+	check(t, contains(read(t, data, "wallet-of-failed-version"), "a later format"))
+	n.end(syscall.SIGTERM, user)
+
+	installs(release)
+	for range 2 { // A clean stop is no failure.
+		startsAs("v2.0.0")
+		n.end(syscall.SIGTERM, user)
+	}
+	startsAs("v2.0.0")
+	child := childOf(user.Process.Pid)
+	n.kill(user)
+	eventually(t, "its child has gone with it", func() error {
+		_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", child))
+		if err == nil {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	startsAs("v1.0.0")
+	said, _ := exec.Command(program, "status", "--dir", user.Dir).CombinedOutput()
+	check(t, contains(said, "v2.0.0 failed, or was killed"))
+	n.end(syscall.SIGTERM, user)
+	startsAs("v2.0.0") // One mishap does not condemn it.
+}
