@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"example.com/hopscotch/internal/update"
 )
 
 // childOf returns a process's child, or 0.
@@ -73,7 +76,7 @@ func TestARelayGoesBackFromReleasesThatPanicOrHangAndTakesTheMendedOne(t *testin
 	publish(mended, "no sign of life")
 	relay.runsVersion(t, "v2.0.0")
 	eventually(t, "the new version has the name, and stands in for its child", func() error {
-		running, _ := exec.Command(fmt.Sprintf("/proc/%d/exe", relay.Process.Pid), "version").Output()
+		running, _ := exec.Command(fmt.Sprintf("/proc/%d/exe", relay.PID), "version").Output()
 		left, _ := filepath.Glob(filepath.Join(filepath.Dir(program), "*", "hopscotch*"))
 		if len(left) > 0 {
 			return fmt.Errorf("it keeps %v", left)
@@ -84,7 +87,7 @@ func TestARelayGoesBackFromReleasesThatPanicOrHangAndTakesTheMendedOne(t *testin
 	// The next update adds no process, and the first one can still stop it.
 	publish(p.flawed(t, "v2.1.0", "exit 2"), "v2.1.0 has failed")
 	relay.runsVersion(t, "v2.0.0")
-	if relay.gone() == nil || childOf(relay.Process.Pid) != 0 {
+	if relay.gone() == nil || childOf(relay.PID) != 0 {
 		t.Error("it is not the one process that it was")
 	}
 	n.end(syscall.SIGTERM, relay)
@@ -117,12 +120,19 @@ func TestAClientGoesBackAfterAKillAndKeepsItsWalletFromAVersionThatRewritesIt(t 
 	n.end(syscall.SIGTERM, user)
 
 	installs(release)
+	held, err := net.Listen("tcp", user.Addrs["metrics"])
+	check(t, err)
+	for range 4 { // What stops the old version too is not held against the new.
+		n.run(user)
+		eventually(t, "neither version can start", user.gone)
+	}
+	held.Close()
 	for range 2 { // A clean stop is no failure.
 		startsAs("v2.0.0")
 		n.end(syscall.SIGTERM, user)
 	}
 	startsAs("v2.0.0")
-	child := childOf(user.Process.Pid)
+	child := childOf(user.PID)
 	n.kill(user)
 	eventually(t, "its child has gone with it", func() error {
 		_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", child))
@@ -136,4 +146,38 @@ func TestAClientGoesBackAfterAKillAndKeepsItsWalletFromAVersionThatRewritesIt(t 
 	check(t, contains(said, "v2.0.0 failed, or was killed"))
 	n.end(syscall.SIGTERM, user)
 	startsAs("v2.0.0") // One mishap does not condemn it.
+}
+
+func TestAReleaseOfRevision4UpdatesItselfToThisOne(t *testing.T) {
+	p := thePublisher(t)
+	need(t, "git")
+	tree, release := t.TempDir(), p.release(t, "v2.0.0")
+	shell(t, `git -C .. archive 259a0610 go.mod go.sum client cmd deploy internal | tar -xC "$1"
+		go build -C "$1" -trimpath -buildvcs=false -ldflags "-s -w -X $2cmd/internal/cli.release=v1.0.0 -X $2internal/update.trusted=$3" ./cmd/hopscotch`, tree, module, p.fingerprint)
+	n := newNetwork(t)
+	n.env = p.servers()
+	n.start()
+	relay, user := n.all("relay")[0], n.newMember("client", "socks")
+	user.program, relay.program = filepath.Join(t.TempDir(), "hopscotch"), filepath.Join(tree, "hopscotch")
+	shell(t, `cp "$1" "$2"; printf '\nhopscotch-link %s end-of-link\n' "$3" >>"$2"`, relay.program, user.program, n.link())
+	user.Args, relay.Args = append(user.Args, "--socks", user.Addrs["socks"]), append(relay.Args, "--auto-update", "--auto-update-within", "4s")
+	n.kill(relay)
+	n.run(relay, user)
+	n.browse(user)
+	n.client = user
+	identity := n.wallet().Identity.Seed
+
+	save(t, "publish", "--release-key", p.fingerprint, "--dir", n.all("gateway")[0].Dir, release)
+	relay.runsVersion(t, "v2.0.0")
+	p.awaitCopies(t, "v2.0.0", dirsOf(n.all("portal"))...)
+	said, err := exec.Command(user.program, "update", "--dir", user.Dir).CombinedOutput()
+	check(t, errors.Join(contains(said, "Installed v2.0.0"), err))
+	n.end(syscall.SIGTERM, user)
+	n.run(user)
+	user.runsVersion(t, "v2.0.0")
+	n.browse(user)
+	link, err := update.LinkIn(user.program)
+	if link != n.link() || n.wallet().Identity.Seed != identity {
+		t.Errorf("the update lost the link or the identity: %v", err)
+	}
 }

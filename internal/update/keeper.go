@@ -56,6 +56,11 @@ func (p Program) Setback() error {
 	return fmt.Errorf(`version %s failed, or was killed, before it had proved itself, so %s is in use: "hopscotch update" tries it again`, t.Version, p.Version)
 }
 
+// Pardon takes back the last failure, since this version has fared no better just after it.
+func (p Program) Pardon() {
+	p.step(func(t trial) (trial, error) { return t.pardoned(), nil }) // If that fails, the strike stands.
+}
+
 // A Keeper is the last version that worked, while it runs a newer one as its child.
 type Keeper struct {
 	// The child has hung if it does not [Beat] for Patience. It has proved itself once it has beaten for Probation, and has worked.

@@ -7,7 +7,7 @@ import "time"
 //	          heard              installed           begun              proved
 //	nothing --------> waiting ------------> ready <--------> running ----------> nothing
 //	                                          ^     stopped    |  ^
-//	                                installed |         failed v  | begun, while it has few strikes
+//	                      installed, pardoned |         failed v  | begun, while it has few strikes
 //	                                          +------------- failed
 //
 // The program's name stays with the last version that proved itself. That version reads this at each start, whichever
@@ -95,6 +95,13 @@ func (t trial) stopped(version string, alone bool) trial {
 func (t trial) failed(version string, strikes int) trial {
 	if t.Version == version && t.inUse() {
 		t.Stage, t.Waited, t.Strikes = failed, 0, t.Strikes+strikes
+	}
+	return t
+}
+
+func (t trial) pardoned() trial {
+	if t.Stage == failed && t.hasChance() {
+		t.Stage, t.Strikes = ready, t.Strikes-mishap
 	}
 	return t
 }

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -42,7 +43,10 @@ func StartChild(program, variable string) (*exec.Cmd, error) {
 	return child, err
 }
 
-var childsHangups = make(chan os.Signal, 1)
+var (
+	childsHangups = make(chan os.Signal, 1)
+	hungUp        atomic.Bool
+)
 
 func passHangups(child *os.Process) {
 	if signal.Ignored(syscall.SIGHUP) { // under nohup
@@ -51,6 +55,7 @@ func passHangups(child *os.Process) {
 	signal.Notify(childsHangups, syscall.SIGHUP)
 	go func() {
 		for hangup := range childsHangups {
+			hungUp.Store(true)
 			child.Signal(hangup)
 		}
 	}()
@@ -66,7 +71,10 @@ func ForgetChild() {
 // AskedToEnd reports whether a child has ended for a restart, or since its window was closed.
 func AskedToEnd(child *os.ProcessState) bool {
 	how, _ := child.Sys().(syscall.WaitStatus)
-	return child.ExitCode() == exitRestart || how.Signaled() && how.Signal() == syscall.SIGHUP
+	if how.Signaled() {
+		return how.Signal() == syscall.SIGHUP
+	}
+	return child.ExitCode() == exitRestart || child.Success() && hungUp.Load()
 }
 
 // EndLike returns the status with which to end after a child has. If that has asked for a restart, it is of a program.

@@ -27,8 +27,8 @@ type Program struct {
 	Default     string // the command to run if none is named; without one they are listed
 	// Successor, if not nil, returns the file of a newer version that takes this program's commands, or "".
 	Successor func() string
-	// Keep, if not nil, is called in place of that for a role, with its flags. It reports whether another version has run the role.
-	Keep func(ctx context.Context, role string, fs *Flags) (status int, done bool)
+	// Keep, if not nil, takes the place of that for a role. It has another version run the role, or calls own, and returns the status.
+	Keep func(ctx context.Context, role string, fs *Flags, own func() (status int)) (status int)
 }
 
 // A Command is one subcommand.
@@ -102,23 +102,26 @@ func (p Program) handOver() (status int, done bool) {
 }
 
 func (p Program) runCommand(ctx context.Context, c Command, args []string) (status int) {
-	name := p.Name + " " + c.Name
 	fs := &Flags{FlagSet: flag.NewFlagSet(c.Name, flag.ContinueOnError), config: restart.settings}
 	act := c.Setup(fs)
 	err := fs.parse(args[1:], c.Arg)
 	restart.settings = fs.config
-	var done bool
 	if err == nil && fs.role != "" && p.Keep != nil {
-		status, done = p.Keep(ctx, fs.role, fs)
-	} else {
-		status, done = p.handOver() // That may know flags which this version does not.
+		return p.Keep(ctx, fs.role, fs, func() int { return p.report(c, fs, args, act(ctx)) })
 	}
+	status, done := p.handOver() // That may know flags which this version does not.
 	if done {
 		return status
 	}
 	if err == nil {
 		err = act(ctx)
 	}
+	return p.report(c, fs, args, err)
+}
+
+// report prints how a command has ended, and returns its status.
+func (p Program) report(c Command, fs *Flags, args []string, err error) (status int) {
+	name := p.Name + " " + c.Name
 	switch {
 	case errors.Is(err, flag.ErrHelp):
 		fmt.Printf("Usage: %s\n\n%s\n\n", strings.TrimSpace(name+" [flags] "+c.Arg), c.Help)

@@ -24,30 +24,27 @@ const (
 func Successor() string { return self.Successor() }
 
 // Keep is the [cli.Program.Keep] of the users' program.
-func Keep(ctx context.Context, role string, fs *cli.Flags) (status int, done bool) {
+func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (status int) {
 	dir, underTor := fs.Lookup("dir").Value.String(), pt.Managed(os.Getenv)
 	if underTor && dir == cli.DefaultDir(role) {
 		dir = filepath.Join(os.Getenv("TOR_PT_STATE_LOCATION"), pt.Method)
 	}
 	if self.TakesReleases() != nil || self.OnTrial() {
-		return 0, false
-	} else if cli.DirInUse(dir) { // It will only open the page, or be refused.
-		return cli.HandOver(self.Successor())
+		return own()
 	}
-	k := update.Keeper{Patience: clientPatience, Probation: clientProbation, Prepare: func() error { return copyWallet(dir) }, Start: cli.StartChild, Clean: cli.AskedToEnd}
-	if role == "relay" { // A short spread shortens all waits.
-		spread, _ := time.ParseDuration(fs.Lookup("auto-update-within").Value.String())
-		k.Patience, k.Probation = min(relayPatience, max(clientPatience, spread/4)), min(relayProbation, spread/4)
+	v := update.Verdict{Unkept: self.Successor()}
+	if !cli.DirInUse(dir) { // Otherwise it will only open the page, or be refused.
+		v = self.Keep(ctx, keeperOf(role, dir, fs))
 	}
-	v := self.Keep(ctx, k)
+	status, done := cli.HandOver(v.Unkept)
 	switch {
-	case v.Unkept != "":
-		return cli.HandOver(v.Unkept)
+	case done:
+		return status
 	case v.Ended != nil:
-		return cli.EndLike(v.Ended, self.Path), true
+		return cli.EndLike(v.Ended, self.Path)
 	case v.Proved != nil:
 		os.RemoveAll(string(walletCopy(dir)))
-		return cli.Follow(ctx, v.Proved, v.Done, self.Path), true
+		return cli.Follow(ctx, v.Proved, v.Done, self.Path)
 	case v.Failure != nil:
 		fmt.Fprintln(os.Stderr, "hopscotch:", v.Failure)
 	}
@@ -55,11 +52,26 @@ func Keep(ctx context.Context, role string, fs *cli.Flags) (status int, done boo
 	err := recoverWallet(dir)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "hopscotch: cannot put back the wallet from before the update:", err)
+		return 1
 	}
-	if err != nil || v.Ran && (ctx.Err() != nil || underTor) { // Tor takes one greeting from a process, and starts another.
-		return 1, true
+	if v.Ran && (ctx.Err() != nil || underTor) { // Tor takes one greeting from a process, and starts another.
+		return 1
 	}
-	return 0, false
+	began := time.Now()
+	status = own()
+	if v.Ran && status != 0 && time.Since(began) < clientPatience {
+		self.Pardon()
+	}
+	return status
+}
+
+func keeperOf(role, dir string, fs *cli.Flags) update.Keeper {
+	k := update.Keeper{Patience: clientPatience, Probation: clientProbation, Prepare: func() error { return copyWallet(dir) }, Start: cli.StartChild, Clean: cli.AskedToEnd}
+	if role == "relay" { // A short spread shortens all waits.
+		spread, _ := time.ParseDuration(fs.Lookup("auto-update-within").Value.String())
+		k.Patience, k.Probation = min(relayPatience, max(clientPatience, spread/4)), min(relayProbation, spread/4)
+	}
+	return k
 }
 
 // walletCopy has the wallet as it was when the version on trial was last started.
@@ -91,8 +103,8 @@ func copyWallet(dir string) error {
 // if it can be read. Otherwise it is set aside, and the copy takes its place.
 func recoverWallet(dir string) error {
 	before, hasCopy, _ := readWallet(walletCopy(dir))
-	if !hasCopy {
-		return nil // An error here must not keep a sound wallet from being used.
+	if !hasCopy || cli.DirInUse(dir) {
+		return nil
 	}
 	lock, err := cli.LockDir(dir)
 	if err != nil {
