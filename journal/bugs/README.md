@@ -695,5 +695,13 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3083](3083-a-relay-on-a-full-line.md) A relay on a line of 6 KB/s was now and then replaced: its portal's own handshakes filled the line.
 - [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.
 - [3461](3461-starved-phones-drain-late.md) Starved phones miss their trial's time for a relay (open).
+- [4389](4389-a-bad-release-stayed.md) A release that panicked or hung kept relays down (with 4390, 4306 and 4357).
+- [4303](4303-the-wait-was-a-files-date.md) The wait before a self-update was read from a date (with 4551).
+- [4156](4156-the-spare-key-was-dropped.md) `deploy/release` dropped the spare key (with 4558).
+- [4154](4154-a-release-filled-the-disk.md) A release filled a server's disk.
+- [4103](4103-update-showed-an-address.md) `update` showed addresses to gateways (with 4375).
+- [4308](4308-a-restart-dropped-settings.md) A restart dropped settings that came through a pipe (with 4158).
+- [4155](4155-published-but-not-offered.md) "Published", of a release that nobody offered (with 4554 and 4153).
+- [4374](4374-a-withheld-release.md) A release that was named and withheld stalled updates (with 4307).
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
 - [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
