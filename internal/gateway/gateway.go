@@ -138,7 +138,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
 	store := releases.Open(cfg.Releases, cfg.Dir, cfg.Log, cfg.Metrics)
-	tasks.Go(func() { store.Follow(running, cfg.Network, cfg.Host.Dial) })
+	tasks.Go(func() { store.Follow(running, cfg.Network, cfg.Seed.Signer(), cfg.Host.Dial) })
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
 	return frontdoor.Serve(running, ln, store.AtDoor(frontdoor.Config{
 		Role: "gateway", Seed: cfg.Seed, Plain: cfg.Plain, Host: cfg.Host, Metrics: cfg.Metrics, Panics: panics,

@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 		})
 	})
 	store := releases.Open(l.Releases, l.Dir, l.Log, l.Metrics)
-	tasks.Go(func() { store.Follow(ctx, l.Network, l.Host.Dial) })
+	tasks.Go(func() { store.Follow(ctx, l.Network, l.Seed.Signer(), l.Host.Dial) })
 	l.Log.Info("lifeline started", "listen", metrics.Public(forClients.Addr().String()))
 	parse := func(request []byte) (frontdoor.Job, error) {
 		job, err := streams.Parse(request)

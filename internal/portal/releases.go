@@ -25,7 +25,7 @@ func openReleaseDesk(cfg Config) releaseDesk {
 }
 
 func (p *portal) followReleases(ctx context.Context) {
-	p.releases.Follow(ctx, p.Network, p.egress.Dial)
+	p.releases.Follow(ctx, p.Network, p.signer, p.egress.Dial)
 }
 
 // serveRelease sends a relay a piece of the release. A gateway has it too, but must not learn the relay's address.

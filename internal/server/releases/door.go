@@ -60,7 +60,7 @@ func (s *Store) AtDoor(door frontdoor.Config) frontdoor.Config {
 	if s.budget.bill == nil {
 		s.declare(nil)
 	}
-	parse, onShed := door.Parse, door.OnShed
+	parse, onShed, self := door.Parse, door.OnShed, door.Seed.Signer().Key()
 	sent := door.Metrics.Counter(door.Role+"_release_bytes_total", "Bytes of releases that it has sent.")
 	refused := door.Metrics.Counter(door.Role+"_release_refusals_total", "Requests for a release that found its budget short, or the server busy.")
 	door.OnShed = func() {
@@ -72,13 +72,17 @@ func (s *Store) AtDoor(door frontdoor.Config) frontdoor.Config {
 		if !ok {
 			return parse(body)
 		}
+		admits := func(ctx context.Context, size int) bool {
+			server, listed := signerOf(s.network.Load(), self, a, body)
+			return listed && s.servers.take(ctx, quota.Owner{string(server[:])}, size) || s.budget.take(ctx, frontdoor.OwnerOf(ctx), size)
+		}
 		return func(ctx context.Context) []byte {
 			size := 0
 			held, err := s.release()
 			if held != nil {
 				size = s.shelf.Size(a)
 			}
-			if err == errUnread || size > 0 && !s.budget.take(ctx, frontdoor.OwnerOf(ctx), size) {
+			if err == errUnread || size > 0 && !admits(ctx, size) {
 				refused.Inc()
 				return []byte{release.Busy}
 			}

@@ -15,8 +15,9 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/release"
 	"example.com/hopscotch/internal/server/frontdoor"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -100,25 +101,29 @@ func TestADoorServesItsReleaseUnlessItIsBusyOrHasNoBudget(t *testing.T) {
 
 func TestAPortalCopiesAReleaseFromAGatewayThatStrangersFlood(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 3145, "the portal has no release")
 	key := updatetest.NewKey()
 	program := make([]byte, 9e6)
 	rand.Read(program)
+	network, portal := withPortal(t, record.Key{})
 	files := updatetest.Release("v1.0.0", "hopscotch test/64", program, key)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		var callers sync.WaitGroup
 		defer callers.Wait()
 		defer cancel()
-		b, shelf := newBudget(Defaults.Daily), ShelfIn(t.TempDir())
+		keys, shelf := update.Keys{key.Fingerprint()}, ShelfIn(t.TempDir())
+		gateway := Open(Config{Keys: keys, Daily: Defaults.Daily}, t.TempDir(), slog.New(slog.DiscardHandler), metrics.New())
+		gateway.network.Store(network)
+		if Publish(ctx, &update.Fetcher{Ways: func() []release.Way { return []release.Way{files.Way("")} }}, gateway.dir) != nil {
+			t.Fatal("it could not be stocked")
+		}
+		b, door := gateway.budget, gateway.AtDoor(frontdoor.Config{Metrics: metrics.New()})
 		for i := range byte(8) {
 			callers.Go(func() { pull(ctx, b, [4]byte{11 + i, 0, 0, 1}, 20*time.Millisecond, new(atomic.Int64)) })
 		}
 		way := release.Way{Piece: release.MaxPiece, Get: func(ctx context.Context, a release.Ask) ([]byte, error) {
-			if !b.take(ctx, quota.ByAddress(netip.MustParseAddr("203.0.113.1")), len(a.Of(files[a.Name]))) {
-				return nil, release.ErrBusy
-			}
-			return a.Of(files[a.Name]), nil
+			job, _ := door.Parse(sign(network, portal, record.Key{}, a))
+			return release.Open(job(ctx))
 		}}
 		f := &update.Fetcher{Keys: update.Keys{key.Fingerprint()}, Ways: func() []release.Way { return []release.Way{way} }}
 		time.Sleep(15 * time.Minute) // What was saved up has gone.
@@ -177,4 +182,33 @@ func TestOnlyWhatAServerWillOfferIsPublishedAndAnythingElseIsWarnedOf(t *testing
 			}
 		}
 	})
+}
+
+// withPortal returns a network whose gateway has a key, and the signer of its portal.
+func withPortal(t *testing.T, gateway record.Key) (*record.Network, record.Signer) {
+	portal := record.NewSeed().Signer()
+	roster := recordtest.Roster(1, time.Now())
+	roster.Gateways[0].Key, roster.Portals[0].Key = gateway, portal.Key()
+	network, err := record.NewNetwork(roster)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return network, portal
+}
+
+func TestOnlyAListedServersOwnRequestToThisGatewaySpendsTheServersBudget(t *testing.T) {
+	self, stranger, a := record.NewSeed().Signer().Key(), record.NewSeed().Signer(), release.Ask{Length: 1}
+	network, portal := withPortal(t, self)
+	genuine := sign(network, portal, self, a)
+	for name, request := range map[string][]byte{
+		"its own": genuine, "no signature": a.Encode(), "half of one": genuine[:len(genuine)-9], "zeros": append(a.Encode(), make([]byte, 96)...),
+		"a stranger's": sign(network, stranger, self, a), "one to another gateway": sign(network, portal, stranger.Key(), a),
+		"one for another piece": append(a.Encode(), sign(network, portal, self, release.Ask{Length: 2})[len(a.Encode()):]...),
+	} {
+		parsed, ok := release.Parse(request)
+		_, listed := signerOf(network, self, parsed, request)
+		if !ok || parsed != a || listed != (name == "its own") {
+			t.Errorf("%s is taken for a server's: %v", name, listed)
+		}
+	}
 }

@@ -1,7 +1,7 @@
 // Package releases is a server's copy of the newest release of the users' program. It copies one from the gateways,
 // and hands its files to whoever asks, within a budget.
 //
-// It trusts only the release keys. It learns which system a caller runs, and keeps and logs nothing of them.
+// It trusts only the release keys and the roster. It learns which system a caller runs, and keeps and logs nothing of them.
 package releases
 
 import (
@@ -33,7 +33,7 @@ type Config struct {
 	Daily int64         // bytes that a gateway or a lifeline may spend on releases in a day, with the cost of each request
 }
 
-// Defaults cost $1.70 a day at most, at the prices in docs/lifeline.md.
+// Defaults cost $1.70 a day at most, and a quarter more for servers, at the prices in docs/lifeline.md.
 var Defaults = Config{Keys: update.BuiltIn(), Every: 5 * time.Minute, Daily: 20e9}
 
 const (
@@ -59,8 +59,10 @@ type Store struct {
 	shelf   update.Shelf
 	log     *slog.Logger
 	budget  *budget
-	failure atomic.Pointer[error] // to copy a release
-	stocked time.Time             // belongs to Follow
+	servers *budget                        // for those that the roster lists
+	network atomic.Pointer[record.Network] // is set by Follow
+	failure atomic.Pointer[error]          // to copy a release
+	stocked time.Time                      // belongs to Follow
 
 	mu    sync.Mutex
 	read  time.Time
@@ -72,7 +74,7 @@ type Store struct {
 
 // Open returns the Store of the role in dir.
 func Open(cfg Config, dir string, log *slog.Logger, registry *metrics.Registry) *Store {
-	s := &Store{cfg: cfg, dir: dir, shelf: ShelfIn(dir), log: log, budget: newBudget(cfg.Daily)}
+	s := &Store{cfg: cfg, dir: dir, shelf: ShelfIn(dir), log: log, budget: newBudget(cfg.Daily), servers: newBudget(cfg.Daily / 4)}
 	s.failure.Store(new(error))
 	s.declare(cfg.Keys)
 	registry.Warn("release", func() error {
@@ -139,19 +141,22 @@ func (s *Store) Beside(bulletin func(name string) []byte) func(name string) []by
 }
 
 // Follow copies each newer release from the gateways, until ctx ends.
-func (s *Store) Follow(ctx context.Context, network *record.Network, dial gatewayhttp.Dialer) {
+func (s *Store) Follow(ctx context.Context, network *record.Network, signer record.Signer, dial gatewayhttp.Dialer) {
+	s.network.Store(network)
 	for s.cfg.Every > 0 && host.Sleep(ctx, s.cfg.Every/2+rand.N(s.cfg.Every)) {
-		err := s.copyNewer(ctx, network.Roster().Gateways, dial)
+		err := s.copyNewer(ctx, network, signer, dial)
 		s.failure.Store(&err)
 	}
 }
 
-func (s *Store) copyNewer(ctx context.Context, gateways []record.Gateway, dial gatewayhttp.Dialer) error {
+func (s *Store) copyNewer(ctx context.Context, network *record.Network, signer record.Signer, dial gatewayhttp.Dialer) error {
+	gateways := network.Roster().Gateways
 	var ways []release.Way
 	for _, i := range rand.Perm(len(gateways)) {
 		c := gatewayhttp.NewForServer(gateways[i], dial)
 		defer c.Close()
-		ways = append(ways, c.ReleaseWay(fmt.Sprint("gateway ", i+1), false))
+		request := func(a release.Ask) []byte { return sign(network, signer, gateways[i].Key, a) }
+		ways = append(ways, c.SignedReleaseWay(fmt.Sprint("gateway ", i+1), false, request))
 	}
 	return s.copyFrom(ctx, ways)
 }
