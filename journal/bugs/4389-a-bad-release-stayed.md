@@ -14,4 +14,4 @@
 **Tests.** `TestAnUpdateOutlastsAKillOrAFailedWriteAtEveryStep` and `TestOnlyAVersionThatProvesItselfGetsTheName`. On real processes, `TestARelayGoesBackFromReleasesThatPanicOrHangAndTakesTheMendedOne`, `TestAClientGoesBackAfterAKillAndKeepsItsWalletFromAVersionThatRewritesIt` and `TestAReleaseOfRevision4UpdatesItselfToThisOne`.
 The first of those replaces `TestARelayGoesBackFromAReleaseThatFailsAsItStarts`, whose fault was a file of flags that changed, which a restart no longer reads.
 
-**Cost.** COST
+**Cost.** The watching process has 17 MB resident, of which 3 MB are its own. During a trial `hopscotch version` takes 20 ms, and not 11 (50 runs each, on a busy machine). A download through a relay that updated itself stood still for 1.0 s, as before (one run).

@@ -696,6 +696,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.
 - [3461](3461-starved-phones-drain-late.md) Starved phones miss their trial's time for a relay (open).
 - [3145](3145-strangers-kept-a-release-from-servers.md) Strangers kept a release from the servers.
+- [4108](4108-a-restart-behind-nat.md) A self-update behind NAT pauses downloads for about 3 s (open), and three other leads.
 - [4389](4389-a-bad-release-stayed.md) A release that panicked or hung kept relays down (with 4390, 4306 and 4357).
 - [4303](4303-the-wait-was-a-files-date.md) The wait before a self-update was read from a date (with 4551).
 - [4156](4156-the-spare-key-was-dropped.md) `deploy/release` dropped the spare key (with 4558).
