@@ -16,3 +16,14 @@ func TestALongOutageNeedsNoOperator(t *testing.T) {
 		t.Error("the council waits for its operators")
 	}
 }
+
+func TestOneWrongClockStopsNoCouncilAfterEveryServerHasRebooted(t *testing.T) {
+	knownbug.Open(t, 4704, "has no time")
+	w := running(t, 4, 0)
+	w.reboot(time.Minute)
+	w.members = w.members[:3]
+	w.members[0].wrong = 2 * time.Minute
+	if w.run(time.Minute); w.members[1].State() != nettime.Keeping {
+		t.Error("the council has no time")
+	}
+}
