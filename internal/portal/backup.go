@@ -28,8 +28,8 @@ const (
 // supplyGateways runs until ctx ends. No gateway waits for another.
 func (p *portal) supplyGateways(ctx context.Context) {
 	var underWay sync.Map
-	log := blocklog.Reader{Network: p.Network, Log: p.blocks, Checkpoint: func(member uint16) ([]byte, error) {
-		return host.ReadIfWritten(members.CheckpointFile(p.dataDir(), member))
+	log := blocklog.Reader{Network: p.Network, Log: p.blocks, Checkpoint: func(member uint16) (blocklog.Checkpoint, error) {
+		return p.blocks.ReadCheckpoint(member, members.CheckpointFile(p.dataDir(), member))
 	}}
 	for host.Sleep(ctx, supplyEvery) {
 		if p.hasQuorum() {

@@ -37,7 +37,7 @@ func TestALoneServerThatIsRestoredWithASlowClockGetsItsClientsBack(t *testing.T)
 			member.LoseDisk()
 			others.LoseDisk()
 			others.Start()
-			if _, err := member.Restore(backup, options...); err != nil {
+			if _, err := member.Restore(backup, append(options, lossy)...); err != nil {
 				t.Fatal(err)
 			}
 			member.Start()

@@ -1,9 +1,7 @@
 package testbed_test
 
 import (
-	"bytes"
 	"context"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -11,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -46,7 +43,8 @@ func TestOneGatewayCannotVoidTheVouchers(t *testing.T) {
 		loseCouncil(w)
 		hostile.Store(true)
 		others.Start()
-		restoreAll(w, backup, nothingLost)
+		expectRefusal(w, w.Members[0], backup, "add --vouch") // Bug 4423. That checkpoint may be the only sign that the others have gone back.
+		restoreAll(w, backup, nothingLost, vouch)
 		expectSuccessor(w, newcomer)
 	})
 }
@@ -135,9 +133,7 @@ func TestOldDepositsDoNotVouchForALostLog(t *testing.T) {
 					old = []*message.RawRequest{afresh()}
 				}
 				tap.give(w, old...)
-				if said, err := w.Members[0].Restore(backup); err != nil || !strings.Contains(said, someLost) {
-					t.Error("the newcomer's home is lost, and the operator is told: ", said, err)
-				}
+				expectRefusal(w, w.Members[0], backup, "--lossy", vouch)
 			})
 		})
 	}
@@ -158,7 +154,8 @@ func TestOneMemberCannotVoidTheVouchers(t *testing.T) {
 		w.Portals.Start()
 		tap.give(w, tap.bare(w, w.Members[3])())
 		tap.deaf.Store(false)
-		restoreAll(w, backup, nothingLost)
+		expectRefusal(w, w.Members[0], backup, "add --vouch") // Bug 4355.
+		restoreAll(w, backup, nothingLost, vouch)
 		expectSuccessor(w, newcomer)
 	})
 }
@@ -187,36 +184,12 @@ func TestNoOperatorSignsAnOriginThatCutsOffOneMembersBlocks(t *testing.T) {
 		loseCouncil(w)
 		w.Portals.Start()
 		hidden.Store(true)
-		if said, err := w.Members[0].Restore(backup); err != nil || !strings.Contains(said, nothingLost) {
+		if said, err := w.Members[0].Restore(backup, vouch); err != nil || !strings.Contains(said, nothingLost) {
 			t.Fatal("the first operator could not make such an origin: ", said, err)
 		}
 		hidden.Store(false)
-		if said, err := w.Members[1].Restore(w.Members[0].Origin()); err == nil || !strings.Contains(err.Error(), "later blocks") {
+		if said, err := w.Members[1].Restore(w.Members[0].Origin(), vouch); err == nil || !strings.Contains(err.Error(), "later blocks") {
 			t.Error("the second was not told of the later blocks: ", said, err)
 		}
-	})
-}
-
-// Bug 2403. The council is lost again before anyone has taken a new backup.
-func TestASecondRestoreOfABackupKeepsWhatTheFirstAdded(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
-	testbed.Run(t, testbed.Plan{Relays: 24}, func(w *testbed.World) {
-		member, backup := w.Members[0], w.Members[0].BackUp()
-		newcomer := join(w)
-		loseCouncil(w)
-		restoreAll(w, backup, nothingLost)
-		time.Sleep(30 * time.Second)
-		loseCouncil(w)
-		said, err := member.Restore(backup, func(r *recovery.Restore) { r.Again = true })
-		if err != nil || !strings.Contains(said, someLost) {
-			t.Fatal(said, err)
-		}
-		origin, err := os.ReadFile(member.Origin())
-		if identity := newcomer.Wallet().Identity.Seed.Signer().Key(); err != nil || !bytes.Contains(origin, identity[:]) {
-			t.Error("an identity is lost whose block the witnesses have: ", said, err)
-		}
-		member.Start()
-		join(w)
 	})
 }

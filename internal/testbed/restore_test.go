@@ -31,11 +31,32 @@ const (
 // loseCouncil erases every member's disk, and leaves them stopped.
 func loseCouncil(w *testbed.World) { w.Members.LoseDisk() }
 
+func lossy(r *recovery.Restore) { r.Lossy = true }
+func vouch(r *recovery.Restore) { r.Vouch = true }
+func again(r *recovery.Restore) { r.Again = true }
+
+// expectRefusal has an operator run a restore that must sign nothing, and say some words.
+func expectRefusal(w *testbed.World, m *testbed.Server, backup, words string, options ...func(*recovery.Restore)) {
+	w.T.Helper()
+	declaration := filepath.Join(m.Dir(), recovery.DeclarationFile)
+	before, _ := os.ReadFile(declaration)
+	said, err := m.Restore(backup, options...)
+	if after, _ := os.ReadFile(declaration); err == nil || !strings.Contains(err.Error(), words) || !bytes.Equal(before, after) {
+		w.T.Fatalf("%s was not refused with %q, but told: %s%v", m, words, said, err)
+	}
+}
+
 // restoreAll has a threshold of operators restore a backup, each of whom must be told some words, and starts the members.
-func restoreAll(w *testbed.World, backup, words string) {
+// Each is refused a loss before they allow it.
+func restoreAll(w *testbed.World, backup, words string, options ...func(*recovery.Restore)) {
 	w.T.Helper()
 	for _, m := range w.Members[:record.Threshold(len(w.Members))] {
-		said, err := m.Restore(backup)
+		own := options
+		if words == someLost {
+			expectRefusal(w, m, backup, "--lossy", options...)
+			own = append(slices.Clone(options), lossy)
+		}
+		said, err := m.Restore(backup, own...)
 		if err != nil || !strings.Contains(said, words) {
 			w.T.Fatalf("%s was not told %q, but: %s%v", m, words, said, err)
 		}
@@ -217,7 +238,7 @@ func TestARestoreTakesNoFailedReadForALoss(t *testing.T) {
 	t.Parallel()
 	var failing atomic.Bool
 	fail := hiding(&failing, func(ctx context.Context, req *message.RawRequest, q *control.AskLog, honest gateway.Answerer) message.Reply {
-		if q.Height > 0 {
+		if q.LogFile != control.CheckpointFile {
 			return message.Later(time.Second, "")
 		}
 		return honest(ctx, req)
@@ -243,7 +264,7 @@ func TestAnOperatorCanDoWithoutPortalsThatAreLost(t *testing.T) {
 		join(w)
 		w.Portals.Kill()
 		loseCouncil(w)
-		said, err := w.Members[0].Restore(backup, func(r *recovery.Restore) { r.Lossy = true })
+		said, err := w.Members[0].Restore(backup, lossy)
 		if err != nil || !strings.Contains(said, someLost) || strings.Contains(said, "Added 0 blocks") {
 			t.Error("it should take what the gateways have, and claim no more: ", said, err)
 		}

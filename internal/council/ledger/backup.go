@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -11,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
@@ -101,6 +101,10 @@ type Extract struct {
 	snapshot        []byte
 	seals           []seal
 	blocks, commits [][]byte
+
+	// These are not encoded.
+	origin  [32]byte         // see BeginsAt
+	earlier map[int64][]byte // the hashes of those blocks up to the snapshot that the copy still has
 }
 
 func (x *Extract) Code(c *wire.Codec) {
@@ -126,52 +130,72 @@ func (x *Extract) isSealed(members []Key) bool {
 
 // isVouched is isSealed for a block.
 func (x *Extract) isVouched(commit *types.Commit, members []Key) bool {
-	var keys []crypto.PubKey
-	for _, key := range members {
-		keys = append(keys, key.comet())
-	}
-	return (&chain{Era: Era{Chain: x.Chain}}).signers(commit, keys) >= witnesses(len(members))
+	return signersOf(x.Chain, commit, members) >= witnesses(len(members))
 }
 
-// ReadExtract reads from dir, a copy of a member's Config.Dir, the newest snapshot that enough of
-// these members have signed, and every block after it.
-func ReadExtract(dir, chain string, members []Key) (_ *Extract, err error) {
-	defer recoverError(&err)
+// maxEarlier bounds Extract.earlier. A member seldom keeps more blocks.
+const maxEarlier = 1 << 14
+
+// A Copy is what can be read from a copy of a member's Config.Dir.
+type Copy struct {
+	*Extract
+	Reached int64 // the height to which that member had come, as far as the copy shows
+	Damage  error // why the Extract may end before that, or nil
+}
+
+// ReadCopy reads from dir the newest snapshot that enough of these members have signed, and the blocks after it, up to any that it lacks.
+func ReadCopy(dir, chain string, members []Key) (c Copy, err error) {
 	dir = filepath.Join(dir, chain)
 	list := snapshots(dir)
 	if len(list) == 0 {
-		return nil, errNoSnapshot
+		return c, errNoSnapshot
 	}
+	c.Reached = list[len(list)-1].Height
 	for _, snap := range slices.Backward(list) {
-		x := &Extract{Chain: chain, height: uint64(snap.Height), seals: readSeals(dir)[snap.name()]}
-		if x.snapshot, err = os.ReadFile(filepath.Join(dir, snap.name())); err != nil {
-			return nil, err
-		}
-		if x.isSealed(members) {
-			return x, x.readBlocks(dir, list[len(list)-1].Height)
+		c.Extract = &Extract{Chain: chain, height: uint64(snap.Height), seals: readSeals(dir)[snap.name()], earlier: map[int64][]byte{}}
+		c.snapshot, err = os.ReadFile(filepath.Join(dir, snap.name()))
+		c.Damage = errors.Join(c.Damage, err)
+		if err == nil && c.isSealed(members) {
+			c.Damage = errors.Join(c.Damage, c.readBlocks(dir))
+			return c, nil
 		}
 	}
-	return nil, ErrUnsealed
+	return Copy{}, cmp.Or(c.Damage, ErrUnsealed)
 }
 
-// readBlocks adds all that the database has after the snapshot, which must reach a height.
-func (x *Extract) readBlocks(dir string, atLeast int64) error {
+// readBlocks adds all that the database has after the snapshot.
+func (c *Copy) readBlocks(dir string) (err error) {
+	defer recoverError(&err)
 	db, err := openDatabase(dir)
 	if err != nil {
 		return err
 	}
 	defer db.DB.Close()
 	blocks := store.NewBlockStore(db)
-	for height := int64(x.height) + 1; height <= max(atLeast, blocks.Height()); height++ {
+	c.Reached = max(c.Reached, blocks.Height())
+	for height := c.Height() + 1; height <= c.Reached; height++ {
 		pb, err := blocks.LoadBlock(height).ToProto()
-		if err != nil {
+		commit := blocks.LoadSeenCommit(height)
+		if err != nil || commit == nil {
 			return fmt.Errorf("the copy lacks block %d", height)
 		}
 		block, err := pb.Marshal()
 		if err != nil {
 			return err
 		}
-		x.blocks, x.commits = append(x.blocks, block), append(x.commits, encodeCommit(blocks.LoadSeenCommit(height)))
+		c.blocks, c.commits = append(c.blocks, block), append(c.commits, encodeCommit(commit))
+	}
+	for height := int64(c.height); height > max(0, int64(c.height)-maxEarlier); height-- {
+		commit := blocks.LoadSeenCommit(height)
+		if commit == nil {
+			break
+		}
+		c.earlier[height] = commit.BlockID.Hash
 	}
 	return nil
+}
+
+// Lacked returns the checkpoint that a member had been shown, and did not have, when it last wrote to dir. There is seldom one.
+func Lacked(dir, chain string) ([]byte, error) {
+	return host.ReadIfWritten(filepath.Join(dir, chain, checkpointFile))
 }

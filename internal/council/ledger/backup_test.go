@@ -30,7 +30,7 @@ func TestAnExtractProvesItself(t *testing.T) {
 		c.advance(1, 4)
 		c.stop(1)
 		members, want := publicKeys()[1:5], c.members[1].machine.Load().entries()
-		whole, err := ReadExtract(c.members[1].dir, "test", members)
+		whole, err := ReadCopy(c.members[1].dir, "test", members)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -93,7 +93,7 @@ func TestAFormerSoleFounderCannotForgeABackup(t *testing.T) {
 			return false
 		})
 		c.stop(0, 1, 2, 3)
-		genuine, err := ReadExtract(c.members[0].dir, "test", members)
+		genuine, err := ReadCopy(c.members[0].dir, "test", members)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -103,7 +103,7 @@ func TestAFormerSoleFounderCannotForgeABackup(t *testing.T) {
 		c.decide(0, "forged")
 		c.decide(0, "members 0 4")
 		c.stop(0)
-		forged, err := ReadExtract(c.members[0].dir, "test", members[:1])
+		forged, err := ReadCopy(c.members[0].dir, "test", members[:1])
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -176,7 +176,7 @@ func TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup(t *testing.T) {
 		c.advance(0, 3)
 		c.stop(1)
 		members := publicKeys()[:4]
-		x, err := ReadExtract(c.members[1].dir, "test", members)
+		x, err := ReadCopy(c.members[1].dir, "test", members)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -184,18 +184,19 @@ func TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup(t *testing.T) {
 		c.advance(0, 3)
 		backup, ledger := x.Height(), c.members[0].ledger.Load()
 		stretch := func(after int64) Stretch {
-			s, err := ledger.Stretch(after, math.MaxInt64)
+			s, err := ledger.Stretch(after, math.MaxInt64, MaxStretch)
 			if err != nil {
 				t.Fatal(err)
 			}
 			return s
 		}
 		all, late := stretch(0), stretch(backup+1)
-		if x.Vouched(all.Checkpoint, members) != all.Last || x.Vouched(all.Checkpoint, publicKeys()[3:7]) != 0 {
+		height, last, signers := Signed(all.Checkpoint, "test", members)
+		if _, _, strangers := Signed(all.Checkpoint, "test", publicKeys()[3:7]); height != all.Last || signers < 3 || strangers > 1 {
 			t.Error("a checkpoint does not count by who signed it")
 		}
 		got := &list{size: 4}
-		err = x.Extend(members, got, func(offer func([]byte)) {
+		err = x.Extend(members, got, func(offer Offer) {
 			offer(slices.Concat(late.Blocks...))
 			offer([]byte("\x05junk"))
 			if x.Height() != backup {
@@ -205,7 +206,7 @@ func TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup(t *testing.T) {
 			offer(forgeAlone(t, ledger, x.Height()))
 			offer(slices.Concat(all.Blocks...))
 		})
-		if err != nil || x.Height() != all.Last || !got.holds("a genuine entry") || got.holds("a falsest entry") {
+		if err != nil || x.Height() != all.Last || !bytes.Equal(x.BlockAt(height), last) || !got.holds("a genuine entry") || got.holds("a falsest entry") {
 			t.Fatalf("it came to block %d of %d, with %q: %v", x.Height(), all.Last, got.entries(), err)
 		}
 		if again := (&list{size: 4}); x.Replay(members, again) != nil || !slices.Equal(again.entries(), got.entries()) {
@@ -216,7 +217,7 @@ func TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup(t *testing.T) {
 
 // forgeAlone returns a well-formed block to follow a height, which only one member has signed.
 func forgeAlone(t *testing.T, l *Ledger, after int64) []byte {
-	s, _ := l.Stretch(after, after+1)
+	s, _ := l.Stretch(after, after+1, MaxStretch)
 	block, commit, err := readBlock(bufio.NewReader(bytes.NewReader(slices.Concat(s.Blocks...))))
 	if err != nil {
 		t.Fatal(err)

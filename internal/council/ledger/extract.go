@@ -3,9 +3,11 @@ package ledger
 import (
 	"bufio"
 	"bytes"
-	"errors"
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 
+	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -27,13 +29,36 @@ func (p *player) play(block *types.Block, commit *types.Commit) error {
 	}
 	p.height, p.before = p.height+1, block.Hash()
 	p.machine.Apply([32]byte(block.Hash()), block.Txs.ToSliceOfBytes())
+	p.voters, p.next = p.next, validatorsOf(p.machine)
+	return nil
+}
+
+func validatorsOf(m Machine) *types.ValidatorSet {
 	var seated []*types.Validator
-	_, keys := p.machine.Members()
+	_, keys := m.Members()
 	for _, key := range keys {
 		seated = append(seated, types.NewValidator(key.comet(), votingPower))
 	}
-	p.voters, p.next = p.next, types.NewValidatorSet(seated)
-	return nil
+	return types.NewValidatorSet(seated)
+}
+
+// FromOrigin returns an extract that has only the state from which a chain began. It needs BeginsAt.
+func FromOrigin(chain string, origin []byte) *Extract {
+	return &Extract{Chain: chain, snapshot: origin}
+}
+
+// BeginsAt gives the hash of the chain's origin, which the council has signed. That origin then stands for a sealed snapshot.
+func (x *Extract) BeginsAt(origin [32]byte) { x.origin = origin }
+
+// UpTo returns the extract without the blocks after a height, or nil if it does not have the state at that height.
+func (x *Extract) UpTo(height int64) *Extract {
+	n := height - int64(x.height)
+	if n < 0 || height > x.Height() {
+		return nil
+	}
+	shorter := *x
+	shorter.blocks, shorter.commits = x.blocks[:n:n], x.commits[:n:n]
+	return &shorter
 }
 
 // Replay brings m to the state after the last block. It fails unless the council once had that very
@@ -49,16 +74,33 @@ func (x *Extract) Replay(members []Key, m Machine) error {
 	return nil
 }
 
-func (x *Extract) play(members []Key, m Machine) (_ *player, err error) {
-	defer recoverError(&err)
-	if !x.isSealed(members) || len(x.commits) != len(x.blocks) {
+// load gives m the state before the blocks, if that proves itself.
+func (x *Extract) load(members []Key, m Machine) (*player, error) {
+	if x.height == 0 && x.origin == sha256.Sum256(x.snapshot) {
+		if err := m.Load(bytes.NewReader(x.snapshot)); err != nil {
+			return nil, err
+		}
+		return &player{chain: x.Chain, machine: m, voters: validatorsOf(m), next: validatorsOf(m)}, nil
+	}
+	if !x.isSealed(members) {
 		return nil, ErrUnsealed
 	}
 	state, _, err := readSnapshot(bytes.NewReader(x.snapshot), m)
 	if err != nil {
 		return nil, err
 	}
-	p := &player{x.Chain, m, state.LastBlockHeight, state.LastBlockID.Hash, state.Validators, state.NextValidators}
+	return &player{x.Chain, m, state.LastBlockHeight, state.LastBlockID.Hash, state.Validators, state.NextValidators}, nil
+}
+
+func (x *Extract) play(members []Key, m Machine) (_ *player, err error) {
+	defer recoverError(&err)
+	if len(x.commits) != len(x.blocks) {
+		return nil, ErrUnsealed
+	}
+	p, err := x.load(members, m)
+	if err != nil {
+		return nil, err
+	}
 	for i, data := range x.blocks {
 		var pb cmtproto.Block
 		_ = pb.Unmarshal(data)                  // what is cut short will not pass
@@ -76,26 +118,56 @@ func (x *Extract) play(members []Key, m Machine) (_ *player, err error) {
 // Height returns that of the last block.
 func (x *Extract) Height() int64 { return int64(x.height) + int64(len(x.blocks)) }
 
-// Vouched returns the height of a checkpoint from anybody, if it is of this chain and an honest one of these members signed it, or else 0.
-func (x *Extract) Vouched(checkpoint []byte, members []Key) int64 {
-	if commit := decodeCommit(checkpoint); commit != nil && x.isVouched(commit, members) {
-		return commit.Height
+// BlockAt returns the hash of the chain's block at a height, or nil if the extract does not show that.
+func (x *Extract) BlockAt(height int64) []byte {
+	if i := height - int64(x.height) - 1; i >= 0 && i < int64(len(x.commits)) {
+		if commit := decodeCommit(x.commits[i]); commit != nil {
+			return commit.BlockID.Hash
+		}
 	}
-	return 0
+	if height > 0 && height == int64(x.height) {
+		if state, _, err := readSnapshotHead(bytes.NewReader(x.snapshot)); err == nil {
+			return state.LastBlockID.Hash
+		}
+	}
+	return x.earlier[height]
 }
 
-// Extend replays the extract on m, and then calls gather. That offers it the Blocks of Stretches,
-// from anybody and in any order. Those that continue the chain are added, and applied to m. The rest are ignored.
-func (x *Extract) Extend(members []Key, m Machine, gather func(offer func(blocks []byte))) (err error) {
+// Signed returns the block that a checkpoint from anybody names, and how many of some members signed it for a chain.
+func Signed(checkpoint []byte, chain string, members []Key) (height int64, block []byte, signers int) {
+	commit := decodeCommit(checkpoint)
+	if commit == nil {
+		return 0, nil, 0
+	}
+	return commit.Height, commit.BlockID.Hash, signersOf(chain, commit, members)
+}
+
+func signersOf(name string, commit *types.Commit, members []Key) int {
+	var keys []crypto.PubKey
+	for _, key := range members {
+		keys = append(keys, key.comet())
+	}
+	return (&chain{Era: Era{Chain: name}}).signers(commit, keys)
+}
+
+// An Offer takes the Blocks of a Stretch, from anybody and in any order. Those that continue the chain are added, and the rest
+// are ignored. It returns the heights of the first and the last, or zeros.
+type Offer func(blocks []byte) (first, last int64)
+
+// Extend replays the extract on m, and then calls gather. The blocks that it offers are applied to m too.
+func (x *Extract) Extend(members []Key, m Machine, gather func(Offer)) (err error) {
 	p, err := x.play(members, m)
 	if err != nil {
 		return err
 	}
 	defer recoverError(&err)
 	own := len(x.blocks)
-	gather(func(blocks []byte) {
-		for in := bufio.NewReader(bytes.NewReader(blocks)); x.add(p, in) == nil; {
-		}
+	gather(func(blocks []byte) (first, last int64) {
+		return eachBlock(blocks, func(block *types.Block, commit *types.Commit) {
+			if block.Height == p.height+1 {
+				x.add(p, block, commit)
+			}
+		})
 	})
 	// Those that only earlier members have signed prove nothing: see Replay.
 	for n := len(x.blocks); n > own && !x.isVouched(decodeCommit(x.commits[n-1]), members); n-- {
@@ -104,26 +176,33 @@ func (x *Extract) Extend(members []Key, m Machine, gather func(offer func(blocks
 	return nil
 }
 
-// add reads one block, and fails unless it is the next or an earlier one.
-func (x *Extract) add(p *player, in *bufio.Reader) error {
-	block, commit, err := readUntrustedBlock(in)
-	if err != nil || block.Height <= p.height {
-		return err
-	}
+// add adds a block if it is the next, and fits in an extract.
+func (x *Extract) add(p *player, block *types.Block, commit *types.Commit) {
 	pb, err := block.ToProto()
 	if err != nil {
-		return err
+		return
 	}
 	data, err := pb.Marshal()
 	votes := encodeCommit(commit)
-	if err != nil || len(votes) > MaxCheckpoint {
-		return errors.New("the block would not fit in an extract")
+	if err == nil && len(votes) <= MaxCheckpoint && p.play(block, commit) == nil {
+		x.blocks, x.commits = append(x.blocks, data), append(x.commits, votes)
 	}
-	if err := p.play(block, commit); err != nil {
-		return err
+}
+
+// Span is an Offer that takes nothing.
+func Span(blocks []byte) (first, last int64) {
+	return eachBlock(blocks, func(*types.Block, *types.Commit) {})
+}
+
+func eachBlock(blocks []byte, take func(*types.Block, *types.Commit)) (first, last int64) {
+	for in := bufio.NewReader(bytes.NewReader(blocks)); ; {
+		block, commit, err := readUntrustedBlock(in)
+		if err != nil {
+			return first, last
+		}
+		first, last = cmp.Or(first, block.Height), block.Height
+		take(block, commit)
 	}
-	x.blocks, x.commits = append(x.blocks, data), append(x.commits, votes)
-	return nil
 }
 
 func readUntrustedBlock(in *bufio.Reader) (_ *types.Block, _ *types.Commit, err error) {

@@ -5,7 +5,8 @@
 //   - deposits.go, drafts.go, amendment.go: what gateways save before a member signs it
 //   - recall.go: the drafts that portals save, and a restore must hear of
 //   - operator.go: the steps of an operator's command
-//   - gather.go: fetching the blocks that a backup lacks, and judging whether they are all
+//   - shelves.go, search.go, recipe.go: fetching the blocks that a backup lacks, from any log and across eras
+//   - judge.go: the proof that those are all; testimony.go gathers its evidence, and refusal.go says what it lacks
 //   - origin.go: making, from a backup, the state that a new era begins with, and checking another operator's
 //   - declare.go: naming that era, and signing the roster that begins it
 //   - rival.go: what a council of one does when clients know a later era than its own
@@ -38,6 +39,9 @@ const (
 	LedgerDir       = "data/ledger"
 )
 
+// knowsWhole is the first protocol revision that understands record.Whole.
+const knowsWhole = 4
+
 // ErrInterrupted means that the context ended before a declaration was signed.
 var ErrInterrupted = errors.New("interrupted, so nothing was signed")
 
@@ -65,6 +69,9 @@ func Declare(ctx context.Context, dir string, seed record.Seed, n *record.Networ
 		return nil, err
 	}
 	next.Version, next.Origin, next.Whole = next.Version+1, sha256.Sum256(origin), whole
+	if whole != nil { // Older clients would take their vouchers for void, and delete them once they had others. So they get no others.
+		next.Params.MinRevision = max(next.Params.MinRevision, knowsWhole)
+	}
 	next.FirstEpoch = s.FirstUndrawn(next.Params.EpochAt(time.Unix(int64(next.Era), 0)))
 	if err := n.Follows(next); err != nil {
 		return nil, fmt.Errorf("the era could never begin: %w", err)
@@ -164,7 +171,7 @@ func Declared(dir string, n *record.Network) (*record.Roster, error) {
 		return next, err
 	}
 	path := filepath.Join(dir, RostersFile)
-	file, _ := os.ReadFile(path) // Only a member that has declared something has one.
+	file, err := host.ReadIfWritten(path) // Only a member that has declared something has one.
 	var kept []record.Roster
 	if json.Unmarshal(file, &kept) == nil && len(kept) > 0 && kept[len(kept)-1].Era < n.Roster().Era {
 		err = host.WriteFile(path, n.File(), 0o600)
@@ -173,6 +180,6 @@ func Declared(dir string, n *record.Network) (*record.Roster, error) {
 }
 
 // AddDeclaredRosters adds those that the member in dir keeps beside its declaration, as far as they verify.
-func AddDeclaredRosters(dir string, n *record.Network) {
-	addRosters(filepath.Join(dir, RostersFile), n)
+func AddDeclaredRosters(dir string, n *record.Network) error {
+	return addRosters(filepath.Join(dir, RostersFile), n)
 }

@@ -115,6 +115,15 @@ func (w *Witnesses) TakeParcel(hash record.Hash) *control.Parcel {
 	return parcel
 }
 
+// dropParcel ends the offer of one. If the gateway has not asked for it, it says nothing of the line.
+func (w *Witnesses) dropParcel(who witness, hash record.Hash) {
+	if w.TakeParcel(hash) != nil {
+		t := w.lock()
+		defer w.mu.Unlock()
+		t.lines[who] = line{room: t.lines[who].room}
+	}
+}
+
 // deposit makes one attempt, and reports whether the gateway said what it has saved.
 func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g record.Gateway, roster *record.Roster, d *control.SealedDeposit, parcel *control.Parcel) bool {
 	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
@@ -124,7 +133,7 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	d.ReplyTo = box.Key()
 	if parcel != nil {
 		w.parcels.Store(d.Parcel, parcel)
-		defer w.parcels.Delete(d.Parcel)
+		defer w.dropParcel(gatewayWitness(roster, g), d.Parcel)
 	}
 	reply, err := client.Ask(ctx, control.Sign(w.Network.EraID(), w.Signer, w.Now(), d))
 	if offer := directory.NextRoster(w.Network, reply); err == nil && offer != nil {
@@ -138,14 +147,14 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	if err != nil {
 		return false
 	}
-	said := sound
-	if len(held.Checkpoint) == 0 {
+	k, said := open(held.Checkpoint), sound
+	if len(k.checkpoint) == 0 || k.partial {
 		said = forgetful
 	}
 	who := gatewayWitness(roster, g)
 	w.lock().vaults[who] = held.Vault
 	w.mu.Unlock()
-	w.take(who, roster, held.Checkpoint, reply.Roster, said)
+	w.take(who, roster, k.checkpoint, reply.Roster, said)
 
 	w.lock()
 	defer w.mu.Unlock()

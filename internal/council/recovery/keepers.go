@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/proto/message/control"
 )
 
@@ -80,18 +81,19 @@ type consignment struct {
 // consign returns what a witness should save next. That reaches what is saved, so that it is never a witness to less.
 func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	t := w.lock()
-	roster, has, saved, keeper := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now())
+	roster, has, saved, keeper, remembers := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now()), t.words[who] == sound
+	bytes := t.lines[who].next(has, time.Now())
 	w.mu.Unlock()
 	after, upTo := max(has, saved), max(has, saved)
 	if keeper {
 		upTo = math.MaxInt64
 	}
-	if keeper && has >= saved-maxBackfill && w.Ledger.Reaches(has, saved) {
+	if keeper && has >= saved-maxBackfill && w.Ledger.Reaches(has, saved, bytes) {
 		after = has
 	}
-	stretch, err := w.Ledger.Stretch(after, upTo)
+	stretch, err := w.Ledger.Stretch(after, upTo, bytes)
 	if err == nil && stretch.Last < saved {
-		stretch, err = w.Ledger.Stretch(saved, upTo)
+		stretch, err = w.Ledger.Stretch(saved, upTo, bytes)
 	}
 	if err != nil {
 		return c, err
@@ -100,8 +102,52 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	if has > saved {
 		c.after = has
 	}
+	if loaded, _ := w.Ledger.Loaded(); !remembers && stretch.Last < loaded { // More may have been saved before this member started.
+		c.checkpoint = markPartial(c.checkpoint)
+	}
 	c.parcel, err = w.seal(roster, stretch)
-	w.lock().noteSent(who, len(c.parcel.Sealed))
-	w.mu.Unlock()
+	t = w.lock()
+	defer w.mu.Unlock()
+	t.noteSent(who, len(c.parcel.Sealed))
+	t.lines[who] = line{room: bytes, sent: len(c.parcel.Sealed), height: stretch.Last, at: time.Now()}
 	return c, err
+}
+
+func markPartial(checkpoint []byte) []byte {
+	if len(checkpoint) == 0 {
+		return nil
+	}
+	return append([]byte(partialMark), checkpoint...)
+}
+
+// A parcel must arrive whole within some seconds, or it is sent again. So its size follows what the witness's line has carried.
+const (
+	firstRoom = 1 << 20
+	leastRoom = 8 << 10
+	// quickly is the time within which a parcel that is saved shows room for much more, and one that is not was not too large.
+	quickly = time.Second
+)
+
+// A line is the last parcel that a witness was sent. The zero line has had none.
+type line struct {
+	room   int // the bytes that it was allowed
+	sent   int
+	height int64
+	at     time.Time
+}
+
+// next returns how many bytes the next parcel may have, now that the witness has a height.
+func (l line) next(has int64, now time.Time) int {
+	room, saved, quick := l.room, has >= l.height, now.Sub(l.at) < quickly
+	switch {
+	case room == 0:
+		room = firstRoom
+	case saved && quick:
+		room = max(room, 4*l.sent)
+	case saved:
+		room = max(room, l.sent+l.sent/8)
+	case !quick && l.sent > leastRoom: // A small one may have been lost for some other reason.
+		room = max(min(room, l.sent)/4, room/8)
+	}
+	return min(max(room, leastRoom), ledger.MaxStretch)
 }

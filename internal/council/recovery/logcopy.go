@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
+	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/record"
@@ -41,10 +43,10 @@ type logCopy struct {
 	shown  atomic.Bool // the ledger has seen its checkpoint
 }
 
-// HasLogCopy reports whether the member in dir has the link, wherever that leads. A folder in its place would go back with a backup.
+// HasLogCopy reports whether the member in dir may have the link, wherever that leads, or a folder in its place.
 func HasLogCopy(dir string) bool {
-	_, err := os.Readlink(filepath.Join(dir, LogCopyLink))
-	return err == nil
+	_, err := os.Lstat(filepath.Join(dir, LogCopyLink))
+	return !host.NeverWritten(err)
 }
 
 // IsLone reports whether a roster is that of a network on one server, which has no witness elsewhere.
@@ -62,30 +64,62 @@ func (w *Witnesses) LogIsElsewhere() error {
 }
 
 // AddLogCopyRosters adds those in the copy of the member in dir, as far as they verify.
-func AddLogCopyRosters(dir string, n *record.Network) {
-	if HasLogCopy(dir) {
-		addRosters(filepath.Join(dir, LogCopyLink, copyRostersFile), n)
-	}
+func AddLogCopyRosters(dir string, n *record.Network) error {
+	return addRosters(filepath.Join(dir, LogCopyLink, copyRostersFile), n)
 }
 
-// logCopyReader returns the copy of the member in dir. Its reads fail if the link leads nowhere.
+func copyCheckpoint(dir string, member uint16) string {
+	return filepath.Join(dir, LogCopyLink, fmt.Sprintf(copyCheckpointFile, member))
+}
+
+// logCopyReader returns the copy of the member in dir. Its reads fail if the link leads nowhere, or if the rosters there, which may show a later era, cannot be read.
 func logCopyReader(dir string, n *record.Network) blocklog.Reader {
 	folder := filepath.Join(dir, LogCopyLink)
-	return blocklog.Reader{Network: n, Log: blocklog.Open(folder), Checkpoint: func(member uint16) ([]byte, error) {
-		if _, err := os.Stat(folder); err != nil {
-			return nil, err
+	log := blocklog.Open(folder)
+	return blocklog.Reader{Network: n, Log: log, Checkpoint: func(member uint16) (blocklog.Checkpoint, error) {
+		_, err := os.Stat(folder)
+		if err := errors.Join(err, AddLogCopyRosters(dir, n)); err != nil {
+			return blocklog.Checkpoint{}, err
 		}
-		return host.ReadIfWritten(filepath.Join(folder, fmt.Sprintf(copyCheckpointFile, member)))
+		return log.ReadCheckpoint(member, copyCheckpoint(dir, member))
 	}}
+}
+
+// copyLag is how many blocks a copy that is in use may be behind.
+const copyLag = 32
+
+// copyProvenance says what the checkpoint in the copy is worth to a restore, which has come from one mark to another.
+func copyProvenance(dir string, t testimony, stamped bool, from, end mark, endTime time.Time) provenance {
+	stamped = stamped || writtenBy(copyCheckpoint(dir, t.member), endTime)
+	elsewhere, ahead := !host.SameDisk(dir, filepath.Join(dir, LogCopyLink)), from.isBefore(t)
+	inUse := mark{end.era, end.height - copyLag}.isBefore(t) // Otherwise the member may have gone on without it.
+	switch {
+	case stamped && inUse && (elsewhere || ahead):
+		return original
+	case stamped, elsewhere && ahead: // Some mounts give a file another identity each time, so that no stamp lasts.
+		return likely
+	}
+	return doubtful
+}
+
+// writtenBy stands in for the stamp that earlier programs did not make. It reports whether a file
+// without one was made when it was written, and that was not long after some time. A copy is made later.
+func writtenBy(path string, t time.Time) bool {
+	file, readErr := os.ReadFile(path)
+	info, statErr := os.Stat(path)
+	born, known := host.Born(path)
+	if readErr != nil || statErr != nil || !known || blocklog.IsStamped(file) {
+		return false
+	}
+	return born.Sub(info.ModTime()).Abs() < 2*time.Second && born.Sub(t) < 30*time.Second
 }
 
 // showLogCopy gives the member the copy's rosters and checkpoint, by which it finds out if the whole server
 // has gone back. It returns the height up to which the copy has this member's blocks.
 func (w *Witnesses) showLogCopy() (int64, error) {
 	self, _ := w.Network.Roster().MemberByKey(w.Signer.Key())
-	read := make(chan []byte, 1)
+	read := make(chan blocklog.Checkpoint, 1)
 	err := w.copy.disk.Try(func() error {
-		AddLogCopyRosters(w.Dir, w.Network)
 		checkpoint, err := logCopyReader(w.Dir, w.Network).Checkpoint(self.ID)
 		read <- checkpoint
 		return err
@@ -93,7 +127,7 @@ func (w *Witnesses) showLogCopy() (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	height := w.Ledger.Show(<-read)
+	height := w.Ledger.Show(CheckpointIn((<-read).Data))
 	w.copy.shown.Store(true)
 	return height, nil
 }
@@ -112,7 +146,7 @@ func (w *Witnesses) keepLogCopy(ctx context.Context) {
 	log := blocklog.Open(filepath.Join(w.Dir, LogCopyLink))
 	for {
 		news, wait := w.news.Next(), calmInterval
-		w.copy.wanted.Store(HasLogCopy(w.Dir))
+		w.noteLink()
 		if w.copy.wanted.Load() {
 			more, err := w.copyLog(log)
 			w.copy.disk.Note(LogCopyLink, err)
@@ -126,6 +160,16 @@ func (w *Witnesses) keepLogCopy(ctx context.Context) {
 	}
 }
 
+// noteLink looks for the link. Whatever was saved without it may have been told.
+func (w *Witnesses) noteLink() {
+	linked := HasLogCopy(w.Dir)
+	t := w.lock()
+	defer w.mu.Unlock()
+	if was := w.copy.wanted.Swap(linked); !was {
+		t.uncopied = t.saved
+	}
+}
+
 // copyLog adds what the copy lacks, and reports whether it did add some. It reads the copy each time, since the link may lead to another.
 func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 	roster := w.Network.Roster()
@@ -134,7 +178,7 @@ func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 	if err != nil || !listed || !w.Ledger.Ready() {
 		return false, err
 	}
-	stretch, err := w.Ledger.Stretch(has, math.MaxInt64)
+	stretch, err := w.Ledger.Stretch(has, math.MaxInt64, ledger.MaxStretch)
 	if err != nil {
 		return false, nil // The ledger says what is wrong with it.
 	}
@@ -142,6 +186,12 @@ func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 	if err != nil {
 		return false, nil // The era has changed.
 	}
+	loaded, _ := w.Ledger.Loaded()
+	t := w.lock()
+	if stretch.Last < max(loaded, t.copied, t.uncopied) { // The folder is new or old, and more than this may have been told.
+		stretch.Checkpoint = markPartial(stretch.Checkpoint)
+	}
+	w.mu.Unlock()
 	folder, rosters := filepath.Join(w.Dir, LogCopyLink), w.Network.File()
 	err = w.copy.disk.Try(func() error {
 		w.copy.near.Store(host.SameDisk(w.Dir, folder))
@@ -151,12 +201,12 @@ func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 		if err := log.Append(self.ID, roster.Era, parcel); err != nil {
 			return err
 		}
-		return host.WriteFile(filepath.Join(folder, fmt.Sprintf(copyCheckpointFile, self.ID)), stretch.Checkpoint, 0o600)
+		return log.SaveCheckpoint(self.ID, copyCheckpoint(w.Dir, self.ID), blocklog.Checkpoint{Data: stretch.Checkpoint, Original: true})
 	})
 	if err != nil {
 		return false, err
 	}
-	t := w.lock()
+	t = w.lock()
 	defer w.mu.Unlock()
 	if t.roster.SameEra(roster) && stretch.Last > t.copied {
 		t.copied = stretch.Last
@@ -167,9 +217,9 @@ func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 
 // writeIfChanged refuses to write over another network's rosters.
 func writeIfChanged(path string, rosters []byte) error {
-	held, _ := os.ReadFile(path)
-	if string(held) == string(rosters) {
-		return nil
+	held, err := host.ReadIfWritten(path)
+	if err != nil || string(held) == string(rosters) {
+		return err
 	}
 	theirs, err := record.ParseNetwork(held)
 	if own, _ := record.ParseNetwork(rosters); err == nil && own != nil && own.ID() != theirs.ID() {

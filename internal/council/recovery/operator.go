@@ -1,14 +1,19 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
@@ -28,13 +33,15 @@ type Restore struct {
 	Now    func() time.Time
 	Out    io.Writer
 
-	Without                                  []string
-	Replace, Unchecked, Again, Newest, Lossy bool
+	Without                                         []string
+	Replace, Unchecked, Again, Newest, Lossy, Vouch bool
 
 	// CheckRules refuses a roster under which this program's members would not run.
 	CheckRules func(*record.Roster) error
 	// BeforeSigning is called once the backup has been read, and nothing has been written.
 	BeforeSigning func() error
+
+	gateways []*gatewayhttp.Client
 }
 
 // findings are what the witnesses have of the council's history.
@@ -43,14 +50,20 @@ type findings struct {
 	drafts    placement.Drafts
 	amendment *record.Roster // that the lost history may have signed
 	backup    *Backup        // nil unless this operator makes a checked origin
+	logs      *logs
 }
 
 // Run declares the restore, or else the amendment that must pass before it.
 func (r *Restore) Run(ctx context.Context) error {
 	n := r.Source.Network
-	AddDeclaredRosters(r.Dir, n)
-	AddBackupRosters(r.Backup, n)
-	AddLogCopyRosters(r.Dir, n)
+	if _, err := readRival(r.Dir); err != nil {
+		return err
+	}
+	if err := errors.Join(AddDeclaredRosters(r.Dir, n), AddBackupRosters(r.Backup, n)); err != nil {
+		return err
+	}
+	_ = AddLogCopyRosters(r.Dir, n) // If it cannot be read, it proves nothing.
+	defer r.hangUp()
 	found, err := r.find(ctx)
 	if ctx.Err() != nil {
 		return ErrInterrupted
@@ -58,7 +71,7 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	origin, err := r.origin(ctx, found)
+	origin, recipe, err := r.origin(ctx, found)
 	if err != nil {
 		return err
 	}
@@ -73,7 +86,7 @@ func (r *Restore) Run(ctx context.Context) error {
 	if found.amendment != nil {
 		err = r.signAmendment(ctx, origin, found.amendment)
 	} else {
-		err = r.declare(ctx, origin)
+		err = r.declare(ctx, origin, recipe)
 	}
 	if err != nil {
 		return err
@@ -98,14 +111,14 @@ func (r *Restore) find(ctx context.Context) (f findings, err error) {
 		if err := r.checkRoster(asked); err != nil {
 			return f, err
 		}
-		if f.backup, err = r.gather(ctx, f.backup); err != nil {
+		if err := r.gather(ctx, &f); err != nil {
 			return f, fmt.Errorf("%s: %w", r.Backup, err)
 		}
 	}
 	if f.drafts, err = r.Source.Drafted(ctx, r.Without, f.published); err != nil {
 		return f, withoutGateway(err)
 	}
-	if f.amendment, err = r.Source.DraftedRoster(ctx, r.Without); err != nil {
+	if f.amendment, err = r.Source.DraftedRoster(ctx, r.Without, f.logs.drafts()...); err != nil {
 		return f, withoutGateway(err)
 	}
 	if r.Replace || f.amendment == nil {
@@ -125,7 +138,7 @@ func (r *Restore) checkRoster(newest *record.Roster) error {
 		return err
 	}
 	if Superseded(r.Backup, r.Source.Network) && !r.Again {
-		return fmt.Errorf("the council has been restored since %s was copied, and a member joins era %d by being started. If that era is lost too, and has no backup, add --again", r.Backup, newest.Era)
+		return fmt.Errorf("the council has been restored since %s was made, and a member joins era %d by being started. If the council has been lost again, and there is no newer backup, add --again", r.Backup, newest.Era)
 	}
 	return nil
 }
@@ -139,77 +152,130 @@ func (r *Restore) checkRules(roster *record.Roster) error {
 	return nil
 }
 
-// withLogs lends the witnesses' logs, as the newest roster has them.
-func (r *Restore) withLogs(use func(*logs) error) error {
-	l := &logs{dir: r.Dir, seed: r.Seed, network: r.Source.Network, gateways: map[record.Gateway]blocklog.Asker{}}
-	for _, g := range l.network.Roster().Gateways {
+// openLogs asks the witnesses of the newest roster for their checkpoints. Call hangUp afterwards.
+func (r *Restore) openLogs(ctx context.Context) *logs {
+	n, gateways := r.Source.Network, map[record.Gateway]blocklog.Asker{}
+	for _, g := range n.Roster().Gateways {
 		if !r.skips(g) {
 			client := r.Source.Gateway(g)
-			defer client.Close()
-			l.gateways[g] = client.Ask
+			r.gateways, gateways[g] = append(r.gateways, client), client.Ask
 		}
 	}
-	return use(l)
+	return openLogs(ctx, r.Dir, r.Seed, n, gateways)
 }
 
-// gather adds the witnesses' blocks to the backup, which it first opens if b is nil.
-func (r *Restore) gather(ctx context.Context, b *Backup) (_ *Backup, err error) {
-	if r.Unchecked || !isDir(r.Backup) {
-		return nil, nil
+func (r *Restore) hangUp() {
+	for _, client := range r.gateways {
+		client.Close()
 	}
-	if b == nil {
-		if b, err = OpenBackup(r.Backup, r.Source.Network); err != nil {
-			return nil, err
-		}
-	}
-	fmt.Fprintln(r.Out, "Asking the portals and gateways for the blocks that followed the backup.")
-	return b, r.withLogs(func(l *logs) error { return l.extend(ctx, b) })
+	r.gateways = nil
 }
 
-// origin makes an origin file, or checks another operator's.
-func (r *Restore) origin(ctx context.Context, f findings) (origin []byte, err error) {
+// gather opens the logs. If this operator makes the origin, it adds their blocks to the backup, and to the network any rosters that those pass.
+func (r *Restore) gather(ctx context.Context, f *findings) (err error) {
 	n := r.Source.Network
-	switch {
-	case f.backup != nil:
-		if err := r.weighLoss(f.backup); err != nil {
-			return nil, err
+	// An origin that has been used is a backup of its era. It is not taken for a loss, since this operator may only be late, and that era alive.
+	if f.backup == nil && !r.Unchecked && (isDir(r.Backup) || Superseded(r.Backup, n) && !r.Lossy) {
+		if f.backup, err = OpenBackup(r.Backup, n); err != nil {
+			return err
 		}
-		origin, err = f.backup.Origin(n, f.published, f.drafts...)
+	}
+	fmt.Fprintln(r.Out, "Asking the portals and gateways what followed the backup.")
+	f.logs = r.openLogs(ctx)
+	b := f.backup
+	if b == nil {
+		return nil
+	}
+	x, s, added, err := f.logs.follow(ctx, b.extract)
+	if err != nil {
+		return err
+	}
+	b.extract, b.added, b.until = x, b.added+added, s.Now()
+	_ = n.Extend(s.Network().Rosters(0)...) // or else Recall says so
+	b.loss = r.prove(f.logs, x, s, b.from)
+	if b.loss != nil && b.damage != nil {
+		b.loss = fmt.Errorf("%w\nThe backup is damaged, so try another copy: %w", b.loss, b.damage)
+	}
+	return nil
+}
+
+// prove returns nil if an extract, whose last state is s, has all that anyone was told. Otherwise it says what is missing.
+func (r *Restore) prove(l *logs, x *ledger.Extract, s *state.State, from mark) error {
+	e, err := l.weigh(x, s, r.Backup, from)
+	if err != nil {
+		return err
+	}
+	verdict := e.judge(r.Vouch)
+	if verdict == nil {
+		return nil
+	}
+	if _, sits := s.Network().Roster().MemberByKey(r.Seed.Signer().Key()); !sits {
+		return errNewMember
+	}
+	return l.explain(e, verdict)
+}
+
+// checkWhole returns why another operator's origin file may lack something, or nil.
+func (r *Restore) checkWhole(ctx context.Context, l *logs, file []byte) error {
+	x, _, err := extractIn(file)
+	if err != nil {
+		return err
+	}
+	end := x.Height()
+	s, err := l.fetch(ctx, x, end+1)
+	if err != nil {
+		return err
+	}
+	if x.Height() > end {
+		return errors.New("the witnesses know of later blocks than it has")
+	}
+	return cmp.Or(ctx.Err(), r.prove(l, x, s, mark{s.Network().Roster().Era, end}))
+}
+
+// origin makes an origin file, or checks another operator's. Unless that is only for an amendment, it must be proved whole, or the operator must allow a loss.
+func (r *Restore) origin(ctx context.Context, f findings) (origin []byte, made *recipe, err error) {
+	n, b := r.Source.Network, f.backup
+	switch {
+	case b != nil:
+		fmt.Fprintf(r.Out, "Added %d blocks to the backup, which now ends at %s.\n", b.added, b.until.UTC().Format(time.RFC3339))
+		if r.Lossy {
+			b.loss = cmp.Or(b.loss, errors.New("--lossy was given"))
+		}
+		origin, made, err = b.origin(n, f.published, f.drafts)
 	case r.Unchecked:
 		origin, err = ReadUncheckedOrigin(r.Backup, n, f.published, f.drafts...)
 	default:
-		origin, err = ReadOrigin(r.Backup, n, f.published, f.drafts...)
+		origin, made, err = readOrigin(r.Backup, n, f.published, f.drafts)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", r.Backup, err)
+	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("%s: %w", r.Backup, err)
+	case f.amendment != nil:
+		return origin, made, nil
+	case !claimsWhole(origin):
+		return origin, made, r.allowLoss(b)
+	case b != nil:
+		return origin, made, nil
+	case r.Lossy || r.Unchecked:
+		return nil, nil, errors.New("nothing was signed, since the origin says that it lacks nothing: check that without --lossy and --unchecked, or have a new one made with them")
 	}
-	if f.backup != nil || f.amendment != nil || !claimsWhole(origin) {
-		return origin, nil
+	if err := r.checkWhole(ctx, f.logs, origin); err != nil {
+		return nil, nil, fmt.Errorf("nothing was signed, since the origin says that it lacks nothing, but %w\nIf this lasts, have a new origin made from the copy", err)
 	}
-	if r.Lossy || r.Unchecked {
-		return nil, errors.New("nothing was signed, since the origin says that it lacks nothing: check that without --lossy and --unchecked, or have a new one made with them")
-	}
-	if err := r.withLogs(func(l *logs) error { return l.checkWhole(ctx, origin) }); err != nil {
-		return nil, fmt.Errorf("nothing was signed, since the origin says that it lacks nothing, but %w\nSee that the members are stopped and the portals up. If this lasts, make a new origin from the copy", err)
-	}
-	return origin, nil
+	return origin, made, nil
 }
 
-// weighLoss fails if a backup could be whole after a wait, unless the operator will not wait.
-func (r *Restore) weighLoss(b *Backup) error {
-	switch {
-	case errors.Is(b.loss, ErrUnheard) && !r.Lossy:
-		return fmt.Errorf("nothing was signed, since %w\nPortals show their logs only while the council is down. So stop any member that still serves, and start those that are named. "+
-			"If they are lost for good, add --lossy, which voids every unspent voucher", b.loss)
-	case errors.Is(b.loss, errNewMember) && !r.Lossy:
-		return fmt.Errorf("nothing was signed, since %w\nHave one of their operators make the origin. If none can, add --lossy, which voids every unspent voucher", b.loss)
-	case b.loss == nil && r.Lossy:
-		b.loss = errors.New("--lossy was given")
+// allowLoss fails unless the operator accepts an origin that may lack something. The backup is nil if this operator has not searched the logs.
+func (r *Restore) allowLoss(b *Backup) error {
+	why := errors.New("the origin has no proof that it lacks nothing: ask whoever made it what is missing")
+	if b != nil {
+		why = b.loss
 	}
-	fmt.Fprintf(r.Out, "Added %d blocks to the backup, which now ends at %s.\n", b.added, b.until.UTC().Format(time.RFC3339))
-	if b.loss != nil {
-		fmt.Fprintf(r.Out, "It may lack later ones, since %v.\n", b.loss)
+	if !r.Lossy {
+		return fmt.Errorf("%w: %w\n%s", ErrUnproved, why, lossyAdvice)
 	}
+	reason, _, _ := strings.Cut(why.Error(), ":")
+	fmt.Fprintf(r.Out, "It may lack later blocks, since %s.\n", reason)
 	return nil
 }
 
@@ -222,7 +288,7 @@ func (r *Restore) signAmendment(ctx context.Context, origin []byte, next *record
 	return nil
 }
 
-func (r *Restore) declare(ctx context.Context, origin []byte) error {
+func (r *Restore) declare(ctx context.Context, origin []byte, made *recipe) error {
 	if err := CheckEra(r.Dir, r.Source.Network, origin, r.Now()); err != nil {
 		return err
 	}
@@ -232,6 +298,11 @@ func (r *Restore) declare(ctx context.Context, origin []byte) error {
 	next, err := Declare(ctx, r.Dir, r.Seed, r.Source.Network, origin, r.Replace)
 	if err != nil {
 		return err
+	}
+	if made != nil {
+		if err := made.save(r.Dir); err != nil {
+			return fmt.Errorf("the restore is declared, but run this again before you start the member: %w", err)
+		}
 	}
 	fmt.Fprintf(r.Out, "Declared era %d, named %v, from origin %v.\n", next.Era, next.EraName, next.Origin)
 	if next.Whole != nil {

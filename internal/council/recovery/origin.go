@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -94,37 +96,39 @@ func openBackup(data string, n *record.Network) (dir string, known *record.Netwo
 	dir = filepath.Join(data, filepath.Base(LedgerDir))
 	known, err = newestEra(n, func(chain string) bool {
 		_, err := os.Stat(filepath.Join(dir, chain))
-		return err == nil
+		return !host.NeverWritten(err) // Reading it says what is wrong.
 	})
 	return dir, known, err
 }
 
 // AddBackupRosters adds those in a copy of a data directory, or in an origin file, as far as they verify.
 // They may list other gateways than n does, and a restore must follow them.
-func AddBackupRosters(path string, n *record.Network) {
+func AddBackupRosters(path string, n *record.Network) error {
 	if isDir(path) {
-		addRosters(filepath.Join(path, "network.json"), n)
-		return
+		return addRosters(filepath.Join(path, "network.json"), n)
 	}
-	file, _ := os.ReadFile(path)
+	file, err := os.ReadFile(path)
 	origin, _ := splitOrigin(file)
 	if s, err := state.Load(n, origin); err == nil {
 		n.Extend(s.Network().Rosters(0)...)
 	}
+	return err
 }
 
-// addRosters adds those in a network file, as far as they verify.
-func addRosters(path string, n *record.Network) {
-	file, _ := os.ReadFile(path)
+// addRosters adds those in a network file, as far as they verify. It fails if there may be such a file, and it cannot be read.
+func addRosters(path string, n *record.Network) error {
+	file, err := host.ReadIfWritten(path)
 	if kept, err := record.ParseNetwork(file); err == nil && kept.ID() == n.ID() {
 		n.Extend(kept.Rosters(0)...)
 	}
+	return err
 }
 
-// Superseded reports whether path is a copy of a data directory from before the newest restore.
+// Superseded reports whether path is a copy of a data directory from before the newest restore, or an origin that has been used.
 func Superseded(path string, n *record.Network) bool {
 	_, known, err := openBackup(path, n)
-	return err == nil && known.Roster().Era < n.Roster().Era
+	_, origin := begunFrom(path, n)
+	return err == nil && known.Roster().Era < n.Roster().Era || origin != nil
 }
 
 // ReadBackup returns the state in a copy of a member's data directory, of the newest era that it has. It checks nothing.
@@ -142,50 +146,75 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 // A Backup is what a copy of a data directory can prove, and the blocks that have been added to that.
 type Backup struct {
 	extract *ledger.Extract
+	from    mark      // to which the copy had come
+	damage  error     // see ledger.Copy
 	added   int64     // blocks
 	until   time.Time // the council's time at the last
 	loss    error     // why it may lack something that the council has told someone, or nil
 }
 
-// OpenBackup reads a copy of a member's data directory.
+var errUnasked = errors.New("no witness has been asked")
+
+// OpenBackup reads a copy of a member's data directory, or the origin file of an era that has begun.
 func OpenBackup(path string, n *record.Network) (*Backup, error) {
+	if e, origin := begunFrom(path, n); origin != nil {
+		return &Backup{extract: ledger.FromOrigin(e.chain, origin), from: mark{era: e.first.Era}, loss: errUnasked}, nil
+	}
 	dir, known, err := openBackup(path, n)
 	if err != nil {
 		return nil, err
 	}
-	x, err := ledger.ReadExtract(dir, Chain(known), ConsensusKeys(n.Roster()))
-	return &Backup{extract: x, loss: errors.New("no witness has been asked")}, err
+	c, err := ledger.ReadCopy(dir, Chain(known), ConsensusKeys(n.Roster()))
+	return &Backup{extract: c.Extract, from: mark{known.Roster().Era, c.Reached}, damage: c.Damage, loss: errUnasked}, err
 }
 
-// Origin makes an origin file, with all that the council has published since.
-func (b *Backup) Origin(n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
-	origin, err := originFrom(b.extract, n, published, drafts...)
+// begunFrom returns the origin in the file at path, if an era has begun from it, and that era.
+func begunFrom(path string, n *record.Network) (era, []byte) {
+	file, _ := os.ReadFile(path) // Whoever reads it next says what is wrong.
+	origin, _ := splitOrigin(file)
+	hash := record.Hash(sha256.Sum256(origin))
+	for _, e := range slices.Backward(erasOf(n)) {
+		if e.first.Origin == hash {
+			return e, origin
+		}
+	}
+	return era{}, nil
+}
+
+// origin makes an origin file, with all that the council has published since.
+func (b *Backup) origin(n *record.Network, published []*placement.Table, drafts []placement.Draft) ([]byte, *recipe, error) {
+	origin, r, err := originFrom(b.extract, n, published, drafts)
 	proof := wire.Marshal(proofOf(b.extract, (*placement.Drafts)(&drafts)))
 	file := slices.Concat(origin, proof, binary.BigEndian.AppendUint64(nil, uint64(len(proof))), []byte(proofMark))
 	if b.loss == nil {
 		file = append(file, wholeMark...)
 	}
-	return file, err
+	return file, r, err
 }
 
 // ReadOrigin makes an origin file from a copy of a data directory alone, or checks one that another
 // operator has made. It must be a state that the council once had, with all that it has published since.
 func ReadOrigin(path string, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
+	file, _, err := readOrigin(path, n, published, drafts)
+	return file, err
+}
+
+func readOrigin(path string, n *record.Network, published []*placement.Table, drafts []placement.Draft) ([]byte, *recipe, error) {
 	if isDir(path) {
 		b, err := OpenBackup(path, n)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return b.Origin(n, published, drafts...)
+		return b.origin(n, published, drafts)
 	}
 	file, claimed, err := readOriginFile(path, n, published, drafts...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	origin, _ := splitOrigin(file)
 	x, drafted, err := extractIn(file)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var certified []*placement.Table // which may be of earlier epochs than the gateways now give
 	for _, table := range claimed.Tables() {
@@ -193,11 +222,11 @@ func ReadOrigin(path string, n *record.Network, published []*placement.Table, dr
 			certified = append(certified, verified)
 		}
 	}
-	own, err := originFrom(x, n, certified, drafted...)
+	own, r, err := originFrom(x, n, certified, drafted)
 	if err == nil && !bytes.Equal(own, origin) {
 		err = errors.New("it is not what its backup gives: trust neither it nor whoever made it")
 	}
-	return file, err
+	return file, r, err
 }
 
 // ReadUncheckedOrigin is ReadOrigin for a backup that cannot prove itself. The operators vouch for it.
@@ -210,7 +239,7 @@ func ReadUncheckedOrigin(path string, n *record.Network, published []*placement.
 	if err != nil {
 		return nil, err
 	}
-	return recall(s, n, published, drafts...)
+	return new(recipe).recall(s, n, published, drafts)
 }
 
 // readOriginFile returns a file and its state, if that has all that the council has published.
@@ -235,26 +264,23 @@ func readOriginFile(path string, n *record.Network, published []*placement.Table
 	return file, s, err
 }
 
-func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
-	known, err := newestEra(n, func(chain string) bool { return chain == x.Chain })
+func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Table, drafts []placement.Draft) ([]byte, *recipe, error) {
+	s, err := stateAfter(x, n)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	s, err := replayed(known, func(m ledger.Machine) error { return x.Replay(ConsensusKeys(n.Roster()), m) })
-	if err != nil {
-		return nil, err
-	}
-	return recall(s, n, published, drafts...)
+	r := &recipe{chain: x.Chain, height: uint64(x.Height())}
+	origin, err := r.recall(s, n, published, drafts)
+	return origin, r, err
 }
 
-// recall turns a backup's state into an origin.
-func recall(s *state.State, n *record.Network, published []*placement.Table, drafts ...placement.Draft) ([]byte, error) {
-	if _, err := s.Recall(n, published, drafts...); err != nil {
+// stateAfter returns the state after an extract's last block, if the council once had that.
+func stateAfter(x *ledger.Extract, n *record.Network) (*state.State, error) {
+	known, err := eraOf(x, n)
+	if err != nil {
 		return nil, err
 	}
-	var origin bytes.Buffer
-	err := s.Save(&origin)
-	return origin.Bytes(), err
+	return replayed(known, func(m ledger.Machine) error { return x.Replay(ConsensusKeys(n.Roster()), m) })
 }
 
 // ConsensusKeys returns those of a roster's members.

@@ -105,10 +105,17 @@ func (w *Witnesses) seal(roster *record.Roster, s ledger.Stretch) (p control.Par
 	if s.Chain != Chain(w.Network) || !roster.SameEra(w.Network.Roster()) {
 		return p, ledger.ErrNotReady
 	}
-	if len(s.Blocks) > 0 {
-		p.First = uint64(s.First)
-		p.Sealed, err = w.sealer.seal(w.Network.ID(), roster, s.Blocks...)
+	if len(s.Blocks) == 0 {
+		return p, nil
 	}
+	var recipe []byte
+	if s.First == 1 && roster.Era > 0 {
+		if recipe, err = recipeFor(w.Dir, roster); err != nil {
+			return p, err
+		}
+	}
+	p.First = uint64(s.First)
+	p.Sealed, err = w.sealer.seal(w.Network.ID(), roster, append([][]byte{recipe}, s.Blocks...)...)
 	return p, err
 }
 

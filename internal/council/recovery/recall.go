@@ -32,9 +32,14 @@ var ErrOutrun = errors.New(`the council went on after the restore's origin was m
 type keepsake struct {
 	checkpoint []byte
 	draft      record.Roster
+	partial    bool
 }
 
-const keepsakeMark = "\x00draft"
+const (
+	keepsakeMark = "\x00draft"
+	// partialMark begins a checkpoint for a witness that may have forgotten a later one, and is still catching up. Its word is worth nothing yet.
+	partialMark = "\x00partial"
+)
 
 func (k *keepsake) Code(c *wire.Codec) {
 	c.Bytes(&k.checkpoint, control.MaxCheckpoint)
@@ -43,8 +48,9 @@ func (k *keepsake) Code(c *wire.Codec) {
 
 func open(saved []byte) (k keepsake) {
 	if rest, marked := bytes.CutPrefix(saved, []byte(keepsakeMark)); !marked || wire.Unmarshal(rest, &k) != nil {
-		return keepsake{checkpoint: saved}
+		k = keepsake{checkpoint: saved}
 	}
+	k.checkpoint, k.partial = bytes.CutPrefix(k.checkpoint, []byte(partialMark))
 	return k
 }
 
@@ -59,16 +65,17 @@ func (w *Witnesses) ForPortal(p record.Portal, version uint32) (saved []byte, pa
 	if w.drafted == nil || w.drafted.Version <= version {
 		return c.checkpoint, c.parcel, c.height, err
 	}
-	return append([]byte(keepsakeMark), wire.Marshal(&keepsake{c.checkpoint, *w.drafted})...), c.parcel, c.height, err
+	return append([]byte(keepsakeMark), wire.Marshal(&keepsake{checkpoint: c.checkpoint, draft: *w.drafted})...), c.parcel, c.height, err
 }
 
-// Recall takes what a portal has saved, and returns the checkpoint in it. The poll need not be
+// Recall takes what a portal has saved, and returns the checkpoint in it. It marks the poll as doubtful if that is partial. The poll need not be
 // timely, since a restore may be for a wrong time.
 func (w *Witnesses) Recall(p record.Portal, q *control.Poll) (checkpoint []byte) {
 	k, roster := open(q.Checkpoint), w.Network.Roster()
 	genuine := len(k.draft.Signatures) == 1 && w.Network.Follows(k.draft) == nil &&
 		w.Signer.Key().Verify(control.DraftStatement(w.Network.ID(), &k.draft), k.draft.Signatures[0].Signature)
 	who, said := witness{portal: p}, sound
+	q.Doubtful = q.Doubtful || k.partial
 	if q.Roster > roster.Version {
 		said = ahead
 	} else if q.Doubtful {
@@ -95,8 +102,8 @@ func (w *Witnesses) pendingDraft() *record.Roster {
 // gateways, where the operator's next command finds it. Calls must not overlap.
 func (w *Witnesses) Release(declared *record.Roster) error {
 	outrun := !w.stopAt(declared)
-	if sent, _ := os.ReadFile(filepath.Join(w.Dir, sentFile)); string(sent) == declared.Hash().String() {
-		return nil
+	if sent, err := host.ReadIfWritten(filepath.Join(w.Dir, sentFile)); err != nil || string(sent) == declared.Hash().String() {
+		return err // What may have been sent must not be withdrawn.
 	}
 	t := w.lock()
 	// A council of one may be replacing the rosters that it has lost, and so all that followed them.

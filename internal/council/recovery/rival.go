@@ -3,6 +3,7 @@ package recovery
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -24,19 +25,25 @@ const rivalFile = "restore-rival"
 var ErrRival = errors.New(`a client has shown a restore with a later date, which this member's key has signed. If this is an old copy of the server, stop it, and start the right one. ` +
 	`If it is the right one, it has gone back, or its clock was slow when it was restored: copy its data to COPY, and give that to "hopscotchd restore"`)
 
-// readRival returns the rivalFile of the member in dir, which is zero if there is none.
-func readRival(dir string) (rival record.Roster) {
-	file, _ := os.ReadFile(filepath.Join(dir, rivalFile))
-	_ = json.Unmarshal(file, &rival) // If it is damaged, clients show it again.
-	return rival
+// readRival returns the rivalFile of the member in dir, which is zero only if there is none.
+func readRival(dir string) (rival record.Roster, _ error) {
+	file, err := os.ReadFile(filepath.Join(dir, rivalFile))
+	if host.NeverWritten(err) {
+		return rival, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(file, &rival)
+	}
+	if err != nil {
+		return record.Roster{}, fmt.Errorf("cannot read %s, which may show that this server has gone back (%w): give it to the member's user or, if it is damaged, remove it", rivalFile, err)
+	}
+	return rival, nil
 }
 
-func rivalEra(dir string) uint32 { return readRival(dir).Era }
-
-// stoppedForRival reports whether the member in dir has stopped for an era that cannot have followed its own. One that could shows that it has gone back.
-func stoppedForRival(dir string, n *record.Network) bool {
-	rival := readRival(dir)
-	return rival.Era > n.Roster().Era && rival.Version <= n.AtEraStart().Roster().Version
+// rivalEra is for an operator's command, which has checked that the file can be read.
+func rivalEra(dir string) uint32 {
+	rival, _ := readRival(dir)
+	return rival.Era
 }
 
 // newEra draws an era for the member in dir, which follows the newest in n, and any rival.
@@ -50,41 +57,58 @@ type Rivals struct {
 	dir     string
 	key     record.Key
 	network *record.Network
+	era     atomic.Uint32 // the highest that has been read or shown
+	read    atomic.Bool
 	saving  sync.Mutex
-	era     atomic.Uint32
 }
 
 // NewRivals returns those of the member in dir.
 func NewRivals(dir string, key record.Key, n *record.Network) *Rivals {
-	r := &Rivals{dir: dir, key: key, network: n}
-	r.era.Store(rivalEra(dir))
-	return r
+	return &Rivals{dir: dir, key: key, network: n}
 }
 
-// Check returns ErrRival while the member must answer nothing.
+// load reads the file, unless that has been done.
+func (r *Rivals) load() error {
+	if r.read.Load() {
+		return nil
+	}
+	rival, err := readRival(r.dir)
+	if err != nil {
+		return err
+	}
+	r.raise(rival.Era)
+	r.read.Store(true)
+	return nil
+}
+
+func (r *Rivals) raise(era uint32) {
+	for was := r.era.Load(); was < era && !r.era.CompareAndSwap(was, era); {
+		was = r.era.Load()
+	}
+}
+
+// Check returns an error while the member must answer nothing.
 func (r *Rivals) Check() error {
+	err := r.load()
 	if r.era.Load() > r.network.Roster().Era {
 		return ErrRival
 	}
-	return nil
+	return err
 }
 
 // Show takes a roster from anybody. If the member is the whole council, and has signed it for a later era, it stops.
 // That is durable if the result is nil.
 func (r *Rivals) Show(shown *record.Roster) error {
 	own := r.network.Roster()
-	if len(own.Members) > 1 || shown.Era <= max(own.Era, r.era.Load()) || len(shown.Signatures) != 1 ||
+	if len(own.Members) > 1 || shown.Era <= own.Era || len(shown.Signatures) != 1 ||
 		!r.key.Verify(shown.Statement(r.network.ID()), shown.Signatures[0].Signature) {
 		return nil
 	}
+	r.raise(shown.Era)
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	if shown.Era <= r.era.Load() {
-		return nil
-	}
-	if err := host.WriteJSON(filepath.Join(r.dir, rivalFile), shown, 0o600); err != nil {
+	if kept, err := readRival(r.dir); err != nil || kept.Era >= shown.Era {
 		return err
 	}
-	r.era.Store(shown.Era)
-	return nil
+	return host.WriteJSON(filepath.Join(r.dir, rivalFile), shown, 0o600)
 }

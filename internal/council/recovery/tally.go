@@ -87,7 +87,9 @@ type tally struct {
 	saved     int64                         // the highest that a quorum have had
 	wanted    int64                         // the highest that anything waits for
 	copied    int64                         // the highest in the member's own copy of the log: see logCopy
+	uncopied  int64                         // the highest that was saved while there was no such copy
 	keepers   keepers
+	lines     map[witness]line
 	// ceiling is the most that may count as saved, once this member has signed a restore that has no more.
 	ceiling int64
 }
@@ -98,7 +100,7 @@ func (t *tally) follow(r *record.Roster) {
 		return
 	}
 	if t.roster == nil || !t.roster.SameEra(r) {
-		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, keepers: keepers{}}
+		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, keepers: keepers{}, lines: map[witness]line{}}
 	}
 	t.roster, t.witnesses, t.ceiling = r, witnessesOf(r), math.MaxInt64
 }

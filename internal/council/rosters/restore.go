@@ -71,7 +71,7 @@ func (k *Keeper) Follow(ctx context.Context) {
 		}
 		if next := k.declared.Load(); next != nil && len(next.Signatures) > 0 {
 			if next.Version > k.Network.Roster().Version+1 {
-				recovery.AddDeclaredRosters(k.Dir, k.Network)
+				_ = recovery.AddDeclaredRosters(k.Dir, k.Network) // or else in the next round
 			}
 			err := k.Witnesses.Release(next)
 			if k.release.Store(&release{next.Hash(), next.Version, err}); err == nil {

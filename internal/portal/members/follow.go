@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -72,9 +71,8 @@ func (f *Follower) poll(ctx context.Context, m record.Member) {
 	file := CheckpointFile(f.Dir, m.ID)
 	q, heights := new(control.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
 	defer f.Disk.Note(file, nil)
-	q.Checkpoint = f.readCheckpoint(ctx, file)
-	stamp, stamped := file+".stamp", time.Time{}
-	q.Doubtful = len(q.Checkpoint) == 0 || host.Copied(stamp)
+	kept := f.readCheckpoint(ctx, m.ID, file)
+	q.Checkpoint, q.Doubtful = kept.Data, !kept.Original
 	for ctx.Err() == nil {
 		roster := f.Network.Roster()
 		q.Roster, q.Reached = roster.Version, f.Mirror.Reached()
@@ -96,10 +94,6 @@ func (f *Follower) poll(ctx context.Context, m record.Member) {
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
 		shown := q.Checkpoint
 		saved := f.saveCheckpoint(m.ID, roster, q, &changes)
-		if saved && time.Since(stamped) > host.StampEvery && len(changes.Checkpoint) > 0 { // A member answers only when it is sure.
-			stamped, q.Doubtful = time.Now(), false
-			_ = f.Disk.Try(func() error { return host.Stamp(stamp) }) // or else the last one stands
-		}
 		if changes.Held { // If that lasts, the member is as good as down.
 			f.View.fail(m.ID)
 			if !saved || bytes.Equal(shown, changes.Checkpoint) {
@@ -123,17 +117,16 @@ func (f *Follower) poll(ctx context.Context, m record.Member) {
 
 // readCheckpoint returns the checkpoint in a file, if there is one. It waits while
 // the file cannot be read, since showing none would vouch for any old disk.
-func (f *Follower) readCheckpoint(ctx context.Context, file string) []byte {
+func (f *Follower) readCheckpoint(ctx context.Context, member uint16, file string) blocklog.Checkpoint {
 	for {
-		checkpoint, err := os.ReadFile(file)
-		err = host.IgnoreMissing(err)
+		checkpoint, err := f.Blocks.ReadCheckpoint(member, file)
 		f.Disk.Note(file, err)
 		if err == nil {
 			return checkpoint
 		}
 		f.Log.Warn("cannot read the council's checkpoint; check the disk", "err", err)
 		if !host.Sleep(ctx, diskRetry) {
-			return nil
+			return blocklog.Checkpoint{}
 		}
 	}
 }
@@ -147,7 +140,7 @@ func CheckpointFile(dir string, member uint16) string {
 // A member has none before its era's first block.
 func (f *Follower) saveCheckpoint(member uint16, asked *record.Roster, next *control.Poll, changes *control.Changes) bool {
 	checkpoint, parcel, file := changes.Checkpoint, changes.Parcel, CheckpointFile(f.Dir, member)
-	if len(checkpoint) == 0 || bytes.Equal(checkpoint, next.Checkpoint) {
+	if len(checkpoint) == 0 || bytes.Equal(checkpoint, next.Checkpoint) && !next.Doubtful {
 		return true
 	}
 	if !asked.SameEra(f.Network.Roster()) { // The blocks may be of either era.
@@ -157,17 +150,13 @@ func (f *Follower) saveCheckpoint(member uint16, asked *record.Roster, next *con
 		if err := f.Blocks.Append(member, asked.Era, parcel); err != nil {
 			return err
 		}
-		if err := host.WriteFile(file, checkpoint, 0o600); err != nil {
-			return err
-		}
-		f.Blocks.Renew(member)
-		return nil
+		return f.Blocks.SaveCheckpoint(member, file, blocklog.Checkpoint{Data: checkpoint, Original: true}) // A member answers only when it is sure.
 	})
 	f.Disk.Note(file, err)
 	if err != nil {
 		f.Log.Warn("cannot save the council's checkpoint, so no new grant is used; check the disk", "err", err)
 		return false
 	}
-	next.Checkpoint = checkpoint
+	next.Checkpoint, next.Doubtful = checkpoint, false
 	return true
 }

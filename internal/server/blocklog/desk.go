@@ -27,7 +27,7 @@ const (
 type Reader struct {
 	Network    *record.Network
 	Log        *Log
-	Checkpoint func(member uint16) ([]byte, error)
+	Checkpoint func(member uint16) (Checkpoint, error)
 }
 
 // verify returns the question that a member has signed. A replay learns nothing, since the answer is sealed.
@@ -40,11 +40,7 @@ func (r Reader) verify(signed *control.Signed) (*control.AskLog, error) {
 }
 
 func (r Reader) answer(q *control.AskLog) (*control.LogAnswer, error) {
-	page, err := r.Log.Read(q, r.Checkpoint)
-	if err != nil {
-		return nil, errors.New("the witness cannot read its disk")
-	}
-	return page.Seal(r.Network.ID(), q.ReplyTo)
+	return r.Log.Read(q, r.Checkpoint).Seal(r.Network.ID(), q.ReplyTo)
 }
 
 // An Asker sends a request to one gateway.

@@ -22,17 +22,18 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // Each member has a folder. A file there is named for the era and height of its first block,
-// and has parcels, each after its length and its checksum.
+// and has parcels, each after its length and its checksum. Names only rise, so that they give the order of writing. Blocks that are
+// sent again, or are of a network that was founded later, may therefore be in a file with a higher name than theirs.
 const (
 	fileName   = "%010d-%020d"
 	headerSize = 8
 	fileBytes  = 4 << 20 // after which the next parcel begins another
 	// MaxFile bounds a file.
-	MaxFile   = fileBytes + headerSize + control.MaxParcel
-	stampFile = "stamp-%d" // by member
+	MaxFile = fileBytes + headerSize + control.MaxParcel
 
 	// A log takes no more than maxBytes, nor more than half of the room that its disk would have without it.
 	maxBytes = 8 << 30
@@ -48,7 +49,6 @@ type Log struct {
 	dir      string
 	limit    int64
 	tails    sync.Map // a *tail for each member
-	stamped  sync.Map // for each member, the time.Time of its last stamp
 	pruning  sync.Mutex
 	pruned   time.Time
 	unpruned atomic.Int64 // bytes added since
@@ -73,20 +73,6 @@ func (l *Log) Append(member uint16, era uint32, p control.Parcel) error {
 	}
 	l.prune(int64(len(p.Sealed)))
 	return l.write(member, fmt.Sprintf(fileName, era, p.First), p.Sealed)
-}
-
-func (l *Log) stamp(member uint16) string {
-	return filepath.Join(l.dir, fmt.Sprintf(stampFile, member))
-}
-
-// Renew notes that a member which is serving now has brought its checkpoint up to date, and that this is durable.
-func (l *Log) Renew(member uint16) {
-	if last, ok := l.stamped.Load(member); ok && time.Since(last.(time.Time)) <= host.StampEvery {
-		return
-	}
-	if host.Stamp(l.stamp(member)) == nil { // or else the last one stands
-		l.stamped.Store(member, time.Now())
-	}
 }
 
 // write appends to the member's newest file, or begins one with this name.
@@ -139,8 +125,8 @@ func (t *tail) find(folder string) error {
 		return err
 	}
 	t.name = newest
-	for sealed := range Parcels(data) {
-		t.size += headerSize + int64(len(sealed))
+	for end := range Parcels(data) {
+		t.size = int64(end)
 	}
 	return host.SyncDir(folder)
 }
@@ -174,49 +160,73 @@ func files(folder string) (names []string, _ error) {
 	return names, err
 }
 
-// Parcels returns the sealed blocks in a file, up to the first that are damaged.
-func Parcels(file []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for len(file) > headerSize {
-			size, sum, rest := binary.BigEndian.Uint32(file), binary.BigEndian.Uint32(file[4:]), file[headerSize:]
-			if size == 0 || uint64(size) > uint64(len(rest)) || crc32.Checksum(rest[:size], castagnoli) != sum || !yield(rest[:size]) {
+// Parcels returns the sealed blocks in a file, each with the offset at which it ends. It passes over damage.
+func Parcels(file []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		budget := 64 * len(file) // of bytes to check, since a hostile witness could make each offset look like a header
+		for at := 0; at+headerSize < len(file) && budget > 0; at++ {
+			size, sum, rest := binary.BigEndian.Uint32(file[at:]), binary.BigEndian.Uint32(file[at+4:]), file[at+headerSize:]
+			if size == 0 || uint64(size) > uint64(len(rest)) {
+				continue
+			}
+			budget -= int(size)
+			if crc32.Checksum(rest[:size], castagnoli) != sum {
+				continue
+			}
+			end := at + headerSize + int(size)
+			if !yield(end, rest[:size]) {
 				return
 			}
-			file = rest[size:]
+			at = end - 1
 		}
 	}
 }
 
-// Doubtful reports whether the log may have lost what a member last gave it: it is new, or a copy, and that member has not renewed it.
-func (l *Log) Doubtful(member uint16) bool {
-	stamp := l.stamp(member)
-	_, err := os.Stat(stamp)
-	return err != nil || host.SurelyCopied(stamp)
+// Read answers a request whose signature has been checked. Checkpoint returns the one that the witness has for the member.
+func (l *Log) Read(q *control.AskLog, checkpoint func(member uint16) (Checkpoint, error)) *control.LogPage {
+	page, err := new(control.LogPage), error(nil)
+	switch q.LogFile {
+	case control.CheckpointFile:
+		var c Checkpoint
+		c, err = checkpoint(q.Member)
+		page.Data, page.Doubtful = c.Data, !c.Original
+	case control.ListOfFiles:
+		page.Data, err = l.list(q.Member)
+	default:
+		page.Data, page.More, err = l.page(q)
+	}
+	if err != nil {
+		return &control.LogPage{Doubtful: true, Failed: true}
+	}
+	return page
 }
 
-// Read answers a request whose signature has been checked. Checkpoint returns the one that the witness has for the member.
-func (l *Log) Read(q *control.AskLog, checkpoint func(member uint16) ([]byte, error)) (_ *control.LogPage, err error) {
-	page := &control.LogPage{Doubtful: l.Doubtful(q.Member)}
-	if q.Height == 0 {
-		page.Data, err = checkpoint(q.Member)
-		return page, err
+func (l *Log) list(member uint16) ([]byte, error) {
+	names, err := files(l.folder(member))
+	var list control.LogFiles
+	for _, name := range names[max(0, len(names)-control.MaxLogFiles):] {
+		era, height, _ := parseName(name)
+		list = append(list, control.LogFile{Era: era, Height: height})
 	}
+	return wire.Marshal(&list), err
+}
+
+func (l *Log) page(q *control.AskLog) (_ []byte, more bool, _ error) {
 	names, err := files(l.folder(q.Member))
 	i, found := slices.BinarySearch(names, fmt.Sprintf(fileName, q.Era, q.Height))
 	if !found {
 		i--
 	}
 	if i < 0 || eraOf(names[i]) != q.Era {
-		return page, err
+		return nil, false, err
 	}
 	f, err := os.Open(filepath.Join(l.folder(q.Member), names[i]))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer f.Close()
 	var data bytes.Buffer
 	limit := int64(min(q.Limit, control.MaxPage))
 	n, err := data.ReadFrom(io.NewSectionReader(f, int64(min(q.Offset, MaxFile)), limit+1))
-	page.Data, page.More = data.Bytes()[:min(n, limit)], n > limit
-	return page, err
+	return data.Bytes()[:min(n, limit)], n > limit, err
 }

@@ -2,12 +2,14 @@ package blocklog
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
 )
 
@@ -19,18 +21,20 @@ func add(t *testing.T, l *Log, member uint16, era uint32, first uint64, sealed [
 }
 
 // fileWith reads, page by page, the parcels of the file that should have a block.
-func fileWith(t *testing.T, l *Log, member uint16, era uint32, height uint64) [][]byte {
+func fileWith(t *testing.T, l *Log, member uint16, era uint32, height uint64) (parcels [][]byte) {
 	t.Helper()
 	var file []byte
-	for {
-		page, err := l.Read(&control.AskLog{Member: member, Era: era, Height: height, Offset: uint64(len(file)), Limit: 300_000}, nil)
-		if err != nil {
-			t.Fatal(err)
+	for more := true; more; {
+		page := l.Read(&control.AskLog{Member: member, LogFile: control.LogFile{Era: era, Height: height}, Offset: uint64(len(file)), Limit: 300_000}, nil)
+		if page.Failed {
+			t.Fatal("the file cannot be read")
 		}
-		if file = append(file, page.Data...); !page.More {
-			return slices.Collect(Parcels(file))
-		}
+		file, more = append(file, page.Data...), page.More
 	}
+	for _, sealed := range Parcels(file) {
+		parcels = append(parcels, sealed)
+	}
+	return parcels
 }
 
 func has(parcels [][]byte, sealed []byte) bool {
@@ -111,20 +115,66 @@ func TestOnlyWhatIsLongBeforeTheNewestIsPrunedForItsAge(t *testing.T) {
 	}
 }
 
-func TestALogThatIsNewOrACopyIsDoubtful(t *testing.T) {
-	dir, copied := t.TempDir(), t.TempDir()
-	if !Open(dir).Doubtful(1) {
-		t.Error("a new log is sure")
+func TestDamageHidesNoLaterParcelAndNoneIsWrittenOver(t *testing.T) {
+	dir := t.TempDir()
+	for i, sealed := range []string{"first", "second", "third"} {
+		add(t, Open(dir), 1, 0, uint64(1+i), []byte(sealed))
 	}
-	Open(dir).Renew(1)
-	if Open(dir).Doubtful(1) {
-		t.Error("a log that a member has brought up to date is doubtful")
+	paths, _ := filepath.Glob(filepath.Join(dir, "1", "*"))
+	file, _ := os.ReadFile(paths[0])
+	clear(file[headerSize+len("first"):][:headerSize+1])
+	os.WriteFile(paths[0], file, 0o600)
+	add(t, Open(dir), 1, 0, 4, []byte("fourth"))
+	if got := bytes.Join(fileWith(t, Open(dir), 1, 0, 1), []byte(" ")); string(got) != "first third fourth" {
+		t.Errorf("the file has %q", got)
 	}
-	if !Open(dir).Doubtful(2) {
-		t.Error("one member has vouched for another's")
+}
+
+// Bug 4550.
+func TestOnlyTheFileThatWasLastWrittenIsOriginal(t *testing.T) {
+	for name, c := range map[string]struct {
+		change   func(path string, older, last []byte) error
+		original bool
+	}{
+		"untouched":   {func(string, []byte, []byte) error { return nil }, true},
+		"absent":      {change: func(path string, _, _ []byte) error { return os.Remove(path) }},
+		"cut short":   {change: func(path string, _, _ []byte) error { return os.Truncate(path, 3) }},
+		"cut by one":  {change: func(path string, _, last []byte) error { return os.Truncate(path, int64(len(last)-1)) }},
+		"old":         {change: func(path string, older, _ []byte) error { return os.WriteFile(path, older, 0o600) }},
+		"copied":      {change: func(path string, _, last []byte) error { return host.WriteFile(path, last, 0o600) }},
+		"not stamped": {change: func(path string, _, _ []byte) error { return os.WriteFile(path, []byte("older"), 0o600) }},
+	} {
+		l := Open(t.TempDir())
+		path := filepath.Join(l.dir, "checkpoint")
+		save := func(data string) []byte {
+			if err := l.SaveCheckpoint(1, path, Checkpoint{[]byte(data), true}); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
+			file, _ := os.ReadFile(path)
+			return file
+		}
+		if err := errors.Join(host.Stamp(l.earlierStamp(1)), c.change(path, save("older"), save("last"))); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := l.ReadCheckpoint(1, path); err != nil || got.Original != c.original || c.original && string(got.Data) != "last" {
+			t.Errorf("%s: read %q, original: %v, %v", name, got.Data, got.Original, err)
+		}
 	}
-	os.WriteFile(Open(copied).stamp(1), []byte("the date of another file's birth"), 0o600)
-	if !Open(copied).Doubtful(1) {
-		t.Error("a copy is sure")
+}
+
+func TestTheStampOfAnEarlierProgramStandsForItsOwnMembersCheckpoint(t *testing.T) {
+	l := Open(t.TempDir())
+	path := filepath.Join(l.dir, "checkpoint")
+	os.WriteFile(path, []byte("votes"), 0o600)
+	host.Stamp(l.earlierStamp(1))
+	os.WriteFile(l.earlierStamp(3), []byte("the date of another file's birth"), 0o600)
+	for member, want := range map[uint16]bool{1: true, 2: false, 3: false} {
+		if got, err := l.ReadCheckpoint(member, path); err != nil || got.Original != want || string(got.Data) != "votes" {
+			t.Errorf("member %d: read %q, original: %v, %v", member, got.Data, got.Original, err)
+		}
+	}
+	if _, err := l.ReadCheckpoint(1, l.dir); err == nil {
+		t.Error("what cannot be read is taken for absent")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -44,11 +42,11 @@ type Vault struct {
 }
 
 type box struct {
-	file    string
-	writing sync.Mutex
-	writes  *rate.Limiter
-	held    atomic.Pointer[control.HeldDeposit]
-	seals   atomic.Bool // the member has asked for a sealed answer
+	writing  sync.Mutex
+	original bool // see blocklog.Checkpoint; guarded by writing
+	writes   *rate.Limiter
+	held     atomic.Pointer[control.HeldDeposit]
+	seals    atomic.Bool // the member has asked for a sealed answer
 }
 
 // A savedDeposit is the content of a depositFile. Earlier programs wrote only the Deposit.
@@ -74,19 +72,24 @@ func (m *Mirror) Vault() *Vault {
 
 // Reader returns the blocks and checkpoints of the deposits, for a restore.
 func (v *Vault) Reader() blocklog.Reader {
-	return blocklog.Reader{Network: v.source.Network, Log: v.log, Checkpoint: func(member uint16) ([]byte, error) {
-		if _, listed := v.source.Network.Roster().Member(member); !listed { // which bounds the boxes
-			data, err := host.ReadIfWritten(filepath.Join(v.source.Dir, fmt.Sprintf(depositFile, member)))
-			var saved savedDeposit
-			_ = wire.Unmarshal(data, &saved) // as after a lost disk
-			return saved.Checkpoint, err
-		}
-		b, err := v.open(member)
-		if err != nil {
-			return nil, err
-		}
-		return b.held.Load().Checkpoint, nil
+	return blocklog.Reader{Network: v.source.Network, Log: v.log, Checkpoint: func(member uint16) (blocklog.Checkpoint, error) {
+		saved, original, err := v.read(member)
+		return blocklog.Checkpoint{Data: saved.Checkpoint, Original: original}, err
 	}}
+}
+
+func (v *Vault) file(member uint16) string {
+	return filepath.Join(v.source.Dir, fmt.Sprintf(depositFile, member))
+}
+
+// read returns what is on the disk. A file that is damaged, or is another network's, is as good as lost.
+func (v *Vault) read(member uint16) (_ savedDeposit, original bool, _ error) {
+	file, err := v.log.ReadCheckpoint(member, v.file(member))
+	saved := savedDeposit{network: v.source.Network.ID()}
+	if wire.Unmarshal(file.Data, &saved) != nil || saved.network != v.source.Network.ID() {
+		return savedDeposit{}, false, err
+	}
+	return saved, file.Original, nil
 }
 
 // open returns a member's box, and first reads its file if need be.
@@ -94,15 +97,11 @@ func (v *Vault) open(member uint16) (*box, error) {
 	if found, ok := v.boxes.Load(member); ok {
 		return found.(*box), nil
 	}
-	b := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
-	data, err := os.ReadFile(filepath.Join(v.source.Dir, b.file))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	saved, original, err := v.read(member)
+	if err != nil {
 		return nil, errors.New("the gateway cannot read its disk")
 	}
-	saved := savedDeposit{network: v.source.Network.ID()}
-	if wire.Unmarshal(data, &saved) != nil || saved.network != v.source.Network.ID() {
-		saved = savedDeposit{} // as after a lost disk
-	}
+	b := &box{original: original, writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
 	if saved.Vault == (control.VaultName{}) {
 		rand.Read(saved.Vault[:])
 	}
@@ -180,17 +179,18 @@ func (v *Vault) keep(b *box, from record.Member, d *control.SealedDeposit, signe
 	if next == held {
 		return held, nil
 	}
-	err := v.source.write(b.file, wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}))
-	if v.source.disk.Note("deposits", err); err != nil {
+	file := blocklog.Checkpoint{
+		Data:     wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}),
+		Original: b.original || isLater(&next.Deposit, held) && v.isFresh(signed),
+	}
+	err := v.source.disk.Try(func() error { return v.log.SaveCheckpoint(from.ID, v.file(from.ID), file) })
+	v.source.disk.Note("deposits", err)
+	if err != nil {
+		v.source.Log.Warn("cannot save a deposit; check the disk", "err", err)
 		return nil, errors.New("the gateway cannot write to its disk")
 	}
 	b.held.Store(next)
-	if isLater(&next.Deposit, held) && v.isFresh(signed) {
-		_ = v.source.disk.Try(func() error { // or else the log stays doubtful
-			v.log.Renew(from.ID)
-			return nil
-		})
-	}
+	b.original = file.Original
 	return next, nil
 }
 
@@ -260,8 +260,8 @@ func (v *Vault) drafts(version uint32) (*control.RosterDrafts, error) {
 }
 
 // DraftedRoster is called after Published. It returns the amendment that the council may have signed
-// after that, or nil: one that an honest member has drafted.
-func (s *Source) DraftedRoster(ctx context.Context, without []string) (*record.Roster, error) {
+// after that, or nil: one that an honest member has drafted, as the gateways show, or the drafts that portals have shown.
+func (s *Source) DraftedRoster(ctx context.Context, without []string, shown ...record.Roster) (*record.Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
 	roster, signers := s.Network.Roster(), map[record.Hash][]uint16{}
@@ -277,18 +277,19 @@ func (s *Source) DraftedRoster(ctx context.Context, without []string) (*record.R
 		if err != nil {
 			return nil, fmt.Errorf("gateway %s: %w", g.URL, err)
 		}
-		for _, d := range drafts {
-			if len(d.Signatures) != 1 || s.Network.Follows(d) != nil {
-				continue
-			}
-			vote, hash := d.Signatures[0], d.Hash()
-			by, listed := roster.Member(vote.Member)
-			if listed && !slices.Contains(signers[hash], by.ID) && by.Key.Verify(control.DraftStatement(s.Network.ID(), &d), vote.Signature) {
-				signers[hash] = append(signers[hash], by.ID)
-			}
-			if len(signers[hash]) == roster.HonestAmong() {
-				return &d, nil
-			}
+		shown = slices.Concat(shown, drafts)
+	}
+	for _, d := range shown {
+		if len(d.Signatures) != 1 || s.Network.Follows(d) != nil {
+			continue
+		}
+		vote, hash := d.Signatures[0], d.Hash()
+		by, listed := roster.Member(vote.Member)
+		if listed && !slices.Contains(signers[hash], by.ID) && by.Key.Verify(control.DraftStatement(s.Network.ID(), &d), vote.Signature) {
+			signers[hash] = append(signers[hash], by.ID)
+		}
+		if len(signers[hash]) == roster.HonestAmong() {
+			return &d, nil
 		}
 	}
 	return nil, nil

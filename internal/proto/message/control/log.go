@@ -1,6 +1,9 @@
 package control
 
 import (
+	"cmp"
+	"math"
+
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -33,15 +36,44 @@ type AskParcel struct{ Hash record.Hash }
 func (*AskParcel) Kind() message.Kind   { return message.KindParcel }
 func (a *AskParcel) Code(c *wire.Codec) { a.Hash.Code(c) }
 
+// A LogFile names one in a member's log, by the block with which it was begun.
+type LogFile struct {
+	Era    uint32
+	Height uint64
+}
+
+// These name what a witness has beside the files.
+var (
+	CheckpointFile = LogFile{}
+	ListOfFiles    = LogFile{math.MaxUint32, math.MaxUint64} // which is LogFiles
+)
+
+func (f *LogFile) Code(c *wire.Codec) {
+	c.U32(&f.Era)
+	c.U64(&f.Height)
+}
+
+// Compare orders files as they were written.
+func (f LogFile) Compare(o LogFile) int {
+	return cmp.Or(cmp.Compare(f.Era, o.Era), cmp.Compare(f.Height, o.Height))
+}
+
+// LogFiles is those of one member, oldest first.
+type LogFiles []LogFile
+
+// MaxLogFiles is twice what the largest log has.
+const MaxLogFiles = 4000
+
+func (l *LogFiles) Code(c *wire.Codec) { wire.List(c, (*[]LogFile)(l), MaxLogFiles) }
+
 // AskLog asks a witness what it keeps for one member. It is Signed by any member under the network's ID, and
 // sent to a gateway. The answer is a LogAnswer.
 type AskLog struct {
-	Portal record.Key // to which the gateway should pass it, or zero for the gateway's own log
-	Member uint16
-	Era    uint32
-	Height uint64 // of a block whose file is wanted, or 0 for the checkpoint
-	Offset uint64 // in that file
-	Limit  uint32 // of bytes
+	Portal  record.Key // to which the gateway should pass it, or zero for the gateway's own log
+	Member  uint16
+	LogFile        // or, if there is no such file, the one before it in that era
+	Offset  uint64 // in that file
+	Limit   uint32 // of bytes
 
 	ReplyTo record.BoxKey // fresh for each request
 }
@@ -51,8 +83,7 @@ func (*AskLog) Kind() message.Kind { return message.KindLog }
 func (a *AskLog) Code(c *wire.Codec) {
 	a.Portal.Code(c)
 	c.U16(&a.Member)
-	c.U32(&a.Era)
-	c.U64(&a.Height)
+	a.LogFile.Code(c)
 	c.U64(&a.Offset)
 	c.U32(&a.Limit)
 	a.ReplyTo.Code(c)
@@ -60,15 +91,19 @@ func (a *AskLog) Code(c *wire.Codec) {
 
 // A LogPage is a part of a file, or a checkpoint.
 type LogPage struct {
-	Doubtful bool // the witness's disk is new, or a copy
+	Doubtful bool // the checkpoint is new, damaged or a copy
 	Data     []byte
 	More     bool // the file goes on
+	Failed   bool // the witness cannot read it
 }
 
 func (p *LogPage) Code(c *wire.Codec) {
 	c.Bool(&p.Doubtful)
 	c.Bytes(&p.Data, MaxPage)
 	c.Bool(&p.More)
+	if c.More() {
+		c.Bool(&p.Failed)
+	}
 }
 
 // A LogAnswer is a LogPage that only the asker can read. A portal signs its own, since a gateway carries it.
