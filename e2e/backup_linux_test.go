@@ -61,7 +61,7 @@ func TestOneServerGoesOnFromACopyAsItsOperatorSays(t *testing.T) {
 			if way == "restore" {
 				check(t, exec.Command("cp", "-a", filepath.Join(council.Dir, "data"), backup).Run())
 				eventually(t, "the restore is declared", func() error {
-					_, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), backup)
+					_, err := hopscotch(t, "restore", "--lossy", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), backup)
 					return err
 				})
 			} else {

@@ -101,7 +101,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n.pruneLogs()
 	n.run(sitting...)
 	restore := func(m *member, args ...string) error {
-		_, err := hopscotch(t, append([]string{"restore", "--dir", m.Dir, "--network", file}, args...)...)
+		_, err := hopscotch(t, append([]string{"restore", "--lossy", "--dir", m.Dir, "--network", file}, args...)...)
 		return err
 	}
 	dead := amended.Roster().Gateways[1].URL
@@ -170,7 +170,7 @@ func TestARestoreRecallsADirectoryFromItsDraft(t *testing.T) {
 	check(t, os.WriteFile(file, network.File(), 0o600))
 	for _, m := range sitting[1:3] {
 		eventually(t, "an operator declares the restore", func() error {
-			_, err := hopscotch(t, "restore", "--dir", m.Dir, "--network", file, backup)
+			_, err := hopscotch(t, "restore", "--lossy", "--dir", m.Dir, "--network", file, backup)
 			return err
 		})
 		backup = filepath.Join(kept.Dir, "origin")

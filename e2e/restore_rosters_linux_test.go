@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -31,6 +32,9 @@ func (s *standalone) backUpWhole() (restore func(file string, flags ...string) s
 	}
 	s.start()
 	return func(file string, flags ...string) string {
+		if !recovery.HasLogCopy(roles[0].Dir) {
+			flags = append(flags, "--lossy")
+		}
 		s.stop()
 		for _, m := range roles {
 			check(t, os.RemoveAll(m.Dir))
@@ -190,7 +194,7 @@ func TestOneServerGivesAdviceWhenItStopsLater(t *testing.T) {
 	data := filepath.Join(t.TempDir(), "data")
 	check(t, exec.Command("cp", "-a", filepath.Join(council.Dir, "data"), data).Run())
 	eventually(t, "the restore is declared", func() error {
-		_, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), data)
+		_, err := hopscotch(t, "restore", "--lossy", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), data)
 		return err
 	})
 	s.browse(s.newcomer(s.users))
@@ -219,7 +223,7 @@ func TestARestoreUsesTheRostersInItsBackup(t *testing.T) {
 		check(t, os.RemoveAll(data))
 		check(t, os.RemoveAll(filepath.Join(council.Dir, "restore.json")))
 		check(t, os.RemoveAll(filepath.Join(council.Dir, "restore-from")))
-		if _, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", founding, "--without", amended.Roster().Gateways[0].URL, "--newest", from); err != nil {
+		if _, err := hopscotch(t, "restore", "--lossy", "--dir", council.Dir, "--network", founding, "--without", amended.Roster().Gateways[0].URL, "--newest", from); err != nil {
 			return err
 		}
 		var declared record.Roster
@@ -248,7 +252,7 @@ func TestARestoreThatAsksNoGatewaySignsNoRival(t *testing.T) {
 	check(t, err)
 	s.stop()
 	check(t, os.RemoveAll(data))
-	if _, err := hopscotch(t, "restore", "--dir", council.Dir, "--network", founding, "--without", amended.Roster().Gateways[0].URL, backup); err != nil {
+	if _, err := hopscotch(t, "restore", "--lossy", "--dir", council.Dir, "--network", founding, "--without", amended.Roster().Gateways[0].URL, backup); err != nil {
 		return // It may refuse.
 	}
 	var declared record.Roster

@@ -182,7 +182,7 @@ func (n *network) restoresWhatItWrote() {
 	n.run(n.members...)
 	for _, m := range council[:3] {
 		eventually(t, "the restore is declared", func() error {
-			_, err := hopscotch(t, "restore", "--dir", m.Dir, "--network", n.file(), backup)
+			_, err := hopscotch(t, "restore", "--lossy", "--dir", m.Dir, "--network", n.file(), backup)
 			return err
 		})
 		backup = filepath.Join(council[0].Dir, "origin")

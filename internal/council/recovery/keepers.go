@@ -122,7 +122,6 @@ func markPartial(checkpoint []byte) []byte {
 
 // A parcel must arrive whole within some seconds, or it is sent again. So its size follows what the witness's line has carried.
 const (
-	firstRoom = 1 << 20
 	leastRoom = 8 << 10
 	// quickly is the time within which a parcel that is saved shows room for much more, and one that is not was not too large.
 	quickly = time.Second
@@ -141,7 +140,7 @@ func (l line) next(has int64, now time.Time) int {
 	room, saved, quick := l.room, has >= l.height, now.Sub(l.at) < quickly
 	switch {
 	case room == 0:
-		room = firstRoom
+		room = ledger.MaxStretch
 	case saved && quick:
 		room = max(room, 4*l.sent)
 	case saved:

@@ -137,10 +137,14 @@ func (r *Restore) checkRoster(newest *record.Roster) error {
 	if err := r.checkRules(newest); err != nil {
 		return err
 	}
-	if Superseded(r.Backup, r.Source.Network) && !r.Again {
-		return fmt.Errorf("the council has been restored since %s was made, and a member joins era %d by being started. If the council has been lost again, and there is no newer backup, add --again", r.Backup, newest.Era)
+	if !Superseded(r.Backup, r.Source.Network) || r.Again {
+		return nil
 	}
-	return nil
+	what := fmt.Sprintf("the council has been restored since %s was copied", r.Backup)
+	if !isDir(r.Backup) {
+		what = "this restore has passed already"
+	}
+	return fmt.Errorf("%s, and a member joins era %d by being started. If the council has been lost again, and there is no newer backup, add --again", what, newest.Era)
 }
 
 func (r *Restore) skips(g record.Gateway) bool { return slices.Contains(r.Without, g.URL) }
