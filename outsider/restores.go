@@ -26,17 +26,23 @@ func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
 // members may be up or down. If they are up, it waits until clients can learn of the era.
 // The flags are for the first operator. The witnesses' logs are pruned first, so that all since the backup is lost.
 func (w *world) declareRestore(copied *member, operators []*member, flags ...string) {
-	era, backup := w.newClient().newestEra().number, filepath.Join(must(os.MkdirTemp(w.dir, "backup")), "data")
-	must(0, exec.Command("cp", "-a", copied.dir+".old", backup).Run())
 	for _, m := range slices.Concat(w.roles["portal"], w.roles["gateway"]) {
 		pruneLog(filepath.Join(m.dir, "data"))
 	}
+	w.runRestore(copied, operators, []string{"--lossy"}, flags)
+}
+
+// runRestore gives some flags to every operator, and others to the first. Without any for all, each must be told that nothing is lost.
+func (w *world) runRestore(copied *member, operators []*member, all, flags []string) {
+	era, backup := w.newClient().newestEra().number, filepath.Join(must(os.MkdirTemp(w.dir, "backup")), "data")
+	must(0, exec.Command("cp", "-a", copied.dir+".old", backup).Run())
 	for i, m := range operators {
-		args := []string{"restore", "--lossy", "--dir", m.dir, "--bind", m.ips[0], "--network", filepath.Join(w.dir, "network.json")}
-		said, err := exec.Command(w.bin, slices.Concat(args, flags, []string{backup})...).CombinedOutput()
+		args := []string{"restore", "--dir", m.dir, "--bind", m.ips[0], "--network", filepath.Join(w.dir, "network.json")}
+		said, err := exec.Command(w.bin, slices.Concat(args, all, flags, []string{backup})...).CombinedOutput()
 		if late := i >= w.quorum && strings.Contains(string(said), "passed already"); err != nil && !late {
 			panic(m.name + ": " + string(said))
 		}
+		w.require(len(all) > 0 || strings.Contains(string(said), "Nothing is lost"), "%s's operator is told that nothing is lost", m.name)
 		backup, flags = filepath.Join(operators[0].dir, "origin"), nil
 	}
 	if len(operators) >= w.quorum && !operators[0].busy.Load() {
@@ -107,6 +113,34 @@ func (w *world) redeemAgain(id *identity, when string) bool {
 	}
 	w.note("%s, %s of home %d redeems its spent voucher again: accepted=%v, home %d", when, id.name, id.home, ev.OK, again.home)
 	return ev.OK
+}
+
+// whole loses every member's disk twice, and one gateway's, with a single copy from before. The logs are left alone,
+// so the checker excuses nothing: all who were given a home check in at the end.
+func whole(w *world) {
+	council := w.roles["council"]
+	ids, _ := w.ordinary(5)
+	w.copyCouncil()
+	for _, flags := range [][]string{nil, {"--again"}} {
+		later, spare := w.ordinary(5)
+		up := w.down(council...)
+		for _, m := range council {
+			must(0, os.RemoveAll(filepath.Join(m.dir, "data")))
+		}
+		if flags != nil {
+			w.fault(w.roles["gateway"][0], "kill-empty", sec)
+		}
+		w.runRestore(council[0], council[:w.quorum], nil, flags)
+		up()
+		w.requireService("after the restore")
+		c := w.newClient()
+		for _, id := range slices.Concat(ids, later) {
+			again := &identity{name: id.name, seed: id.seed}
+			w.require(c.spend(again, nil, nil).OK && again.home == id.home, "%s keeps its home", id.name)
+			w.require(!c.spend(again, id.voucher, nil).OK || again.home == id.home, "its voucher buys no other")
+		}
+		w.requireNothingLost(later[0], spare)
+	}
 }
 
 // rollback puts every member back to an old disk while no portal can reach the

@@ -123,6 +123,7 @@ func Run(ctx context.Context, cfg Config) error {
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.parking = parking.New(running, g.encode, cfg.Metrics.Counter("gateway_parked_total", "Waiting requests that were answered early, to free one of the front's connections.").Inc)
+	context.AfterFunc(running, g.vault.Close)
 	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() { g.drafts.Run(running) })

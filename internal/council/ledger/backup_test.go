@@ -184,7 +184,7 @@ func TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup(t *testing.T) {
 		c.advance(0, 3)
 		backup, ledger := x.Height(), c.members[0].ledger.Load()
 		stretch := func(after int64) Stretch {
-			s, err := ledger.Stretch(after, math.MaxInt64, MaxStretch)
+			s, err := ledger.Stretch(after, math.MaxInt64)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -217,7 +217,7 @@ func TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup(t *testing.T) {
 
 // forgeAlone returns a well-formed block to follow a height, which only one member has signed.
 func forgeAlone(t *testing.T, l *Ledger, after int64) []byte {
-	s, _ := l.Stretch(after, after+1, MaxStretch)
+	s, _ := l.Stretch(after, after+1)
 	block, commit, err := readBlock(bufio.NewReader(bytes.NewReader(slices.Concat(s.Blocks...))))
 	if err != nil {
 		t.Fatal(err)

@@ -66,24 +66,21 @@ type Stretch struct {
 	Checkpoint  []byte   // of Last
 }
 
-// Reaches reports whether the Stretch after one height, of so many bytes, is likely to go as far as another. It reads no block.
-func (l *Ledger) Reaches(after, height int64, bytes int) bool {
+// Reaches reports whether the Stretch after one height is likely to go as far as another. It reads no block.
+func (l *Ledger) Reaches(after, height int64) bool {
 	defer recoverError(new(error))
 	e, size := l.chain.Load().engine.Load(), 0
-	for h := after + 1; e != nil && h < height && size < bytes; h++ {
+	for h := after + 1; e != nil && h < height && size < maxBlock; h++ {
 		if meta := e.blocks.LoadBlockMeta(h); meta != nil {
 			size += meta.BlockSize
 		}
 	}
-	return size < bytes
+	return size < maxBlock
 }
 
-// MaxStretch is the most bytes that a Stretch may be asked for.
-const MaxStretch = maxBlock
-
-// Stretch returns the blocks after one height and up to another, as far as this member has them. It ends with the
-// block that brings them to so many bytes. One that this member has never had, or has pruned, is left out with all before it.
-func (l *Ledger) Stretch(after, upTo int64, bytes int) (s Stretch, err error) {
+// Stretch returns the blocks after one height and up to another, as far as this member has them, and they
+// come to about maxBlock bytes. One that this member has never had, or has pruned, is left out with all before it.
+func (l *Ledger) Stretch(after, upTo int64) (s Stretch, err error) {
 	defer recoverError(&err)
 	e := l.chain.Load().engine.Load()
 	if e == nil {
@@ -96,7 +93,7 @@ func (l *Ledger) Stretch(after, upTo int64, bytes int) (s Stretch, err error) {
 	}
 	s = Stretch{Chain: e.Chain, First: min(max(after+1, base), upTo+1)}
 	size := 0
-	for s.Last = s.First - 1; s.Last < upTo && size < bytes; s.Last++ {
+	for s.Last = s.First - 1; s.Last < upTo && size < maxBlock; s.Last++ {
 		block, err := e.encodedBlock(s.Last + 1)
 		if err != nil {
 			return Stretch{}, err

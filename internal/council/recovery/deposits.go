@@ -27,8 +27,9 @@ const (
 
 // A receipt is what a gateway's last answer to a deposit showed, or a portal's last poll that had a draft.
 type receipt struct {
-	asked time.Time
-	draft record.Hash // of the last amendment that it saved
+	asked  time.Time
+	height uint64      // of the gateway's checkpoint
+	draft  record.Hash // of the last amendment that it saved
 }
 
 func (w *Witnesses) keepDeposits(ctx context.Context) {
@@ -104,7 +105,7 @@ func (w *Witnesses) dueAt(g record.Gateway, roster *record.Roster) (*control.Sea
 	if len(c.parcel.Sealed) == 0 {
 		return d, nil
 	}
-	d.Parcel = c.parcel.Hash()
+	d.Parcel, d.Seen = c.parcel.Hash(), max(last.height, 1)
 	return d, &c.parcel
 }
 
@@ -113,15 +114,6 @@ func (w *Witnesses) TakeParcel(hash record.Hash) *control.Parcel {
 	found, _ := w.parcels.LoadAndDelete(hash)
 	parcel, _ := found.(*control.Parcel)
 	return parcel
-}
-
-// dropParcel ends the offer of one. If the gateway has not asked for it, it says nothing of the line.
-func (w *Witnesses) dropParcel(who witness, hash record.Hash) {
-	if w.TakeParcel(hash) != nil {
-		t := w.lock()
-		defer w.mu.Unlock()
-		t.lines[who] = line{room: t.lines[who].room}
-	}
 }
 
 // deposit makes one attempt, and reports whether the gateway said what it has saved.
@@ -133,7 +125,7 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	d.ReplyTo = box.Key()
 	if parcel != nil {
 		w.parcels.Store(d.Parcel, parcel)
-		defer w.dropParcel(gatewayWitness(roster, g), d.Parcel)
+		defer w.parcels.Delete(d.Parcel)
 	}
 	reply, err := client.Ask(ctx, control.Sign(w.Network.EraID(), w.Signer, w.Now(), d))
 	if offer := directory.NextRoster(w.Network, reply); err == nil && offer != nil {
@@ -159,7 +151,8 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	w.lock()
 	defer w.mu.Unlock()
 	r := w.receipts[who]
-	if r.asked = asked; held.Draft != nil {
+	r.asked, r.height = asked, held.Height
+	if held.Draft != nil {
 		r.draft = held.Draft.Hash()
 	}
 	w.receipts[who] = r

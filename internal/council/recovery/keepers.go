@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/proto/message/control"
 )
 
@@ -82,18 +81,17 @@ type consignment struct {
 func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	t := w.lock()
 	roster, has, saved, keeper, remembers := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now()), t.words[who] == sound
-	bytes := t.lines[who].next(has, time.Now())
 	w.mu.Unlock()
 	after, upTo := max(has, saved), max(has, saved)
 	if keeper {
 		upTo = math.MaxInt64
 	}
-	if keeper && has >= saved-maxBackfill && w.Ledger.Reaches(has, saved, bytes) {
+	if keeper && has >= saved-maxBackfill && w.Ledger.Reaches(has, saved) {
 		after = has
 	}
-	stretch, err := w.Ledger.Stretch(after, upTo, bytes)
+	stretch, err := w.Ledger.Stretch(after, upTo)
 	if err == nil && stretch.Last < saved {
-		stretch, err = w.Ledger.Stretch(saved, upTo, bytes)
+		stretch, err = w.Ledger.Stretch(saved, upTo)
 	}
 	if err != nil {
 		return c, err
@@ -106,10 +104,8 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 		c.checkpoint = markPartial(c.checkpoint)
 	}
 	c.parcel, err = w.seal(roster, stretch)
-	t = w.lock()
-	defer w.mu.Unlock()
-	t.noteSent(who, len(c.parcel.Sealed))
-	t.lines[who] = line{room: bytes, sent: len(c.parcel.Sealed), height: stretch.Last, at: time.Now()}
+	w.lock().noteSent(who, len(c.parcel.Sealed))
+	w.mu.Unlock()
 	return c, err
 }
 
@@ -118,35 +114,4 @@ func markPartial(checkpoint []byte) []byte {
 		return nil
 	}
 	return append([]byte(partialMark), checkpoint...)
-}
-
-// A parcel must arrive whole within some seconds, or it is sent again. So its size follows what the witness's line has carried.
-const (
-	leastRoom = 8 << 10
-	// quickly is the time within which a parcel that is saved shows room for much more, and one that is not was not too large.
-	quickly = time.Second
-)
-
-// A line is the last parcel that a witness was sent. The zero line has had none.
-type line struct {
-	room   int // the bytes that it was allowed
-	sent   int
-	height int64
-	at     time.Time
-}
-
-// next returns how many bytes the next parcel may have, now that the witness has a height.
-func (l line) next(has int64, now time.Time) int {
-	room, saved, quick := l.room, has >= l.height, now.Sub(l.at) < quickly
-	switch {
-	case room == 0:
-		room = ledger.MaxStretch
-	case saved && quick:
-		room = max(room, 4*l.sent)
-	case saved:
-		room = max(room, l.sent+l.sent/8)
-	case !quick && l.sent > leastRoom: // A small one may have been lost for some other reason.
-		room = max(min(room, l.sent)/4, room/8)
-	}
-	return min(max(room, leastRoom), ledger.MaxStretch)
 }

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/record"
@@ -178,7 +177,7 @@ func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 	if err != nil || !listed || !w.Ledger.Ready() {
 		return false, err
 	}
-	stretch, err := w.Ledger.Stretch(has, math.MaxInt64, ledger.MaxStretch)
+	stretch, err := w.Ledger.Stretch(has, math.MaxInt64)
 	if err != nil {
 		return false, nil // The ledger says what is wrong with it.
 	}

@@ -89,7 +89,6 @@ type tally struct {
 	copied    int64                         // the highest in the member's own copy of the log: see logCopy
 	uncopied  int64                         // the highest that was saved while there was no such copy
 	keepers   keepers
-	lines     map[witness]line
 	// ceiling is the most that may count as saved, once this member has signed a restore that has no more.
 	ceiling int64
 }
@@ -100,7 +99,7 @@ func (t *tally) follow(r *record.Roster) {
 		return
 	}
 	if t.roster == nil || !t.roster.SameEra(r) {
-		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, keepers: keepers{}, lines: map[witness]line{}}
+		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, keepers: keepers{}}
 	}
 	t.roster, t.witnesses, t.ceiling = r, witnessesOf(r), math.MaxInt64
 }

@@ -36,7 +36,7 @@ type Client struct {
 
 // Ask sends a signed request to one member, and decodes its answer.
 func (c *Client) Ask(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.timeout(ctx, to, q)
 	defer cancel()
 	recipient := c.Network.Recipient(to.Key)
 	reply, err := c.RPC.Ask(ctx, to, control.Sign(recipient, c.Signer, c.Clock.Now(), q))
@@ -54,6 +54,14 @@ func (c *Client) Ask(ctx context.Context, to record.Peer, q message.Request, ans
 		_, _ = c.RPC.Ask(ctx, to, offer) // or else after the next poll
 	}
 	return reply.Decode(answer)
+}
+
+// timeout bounds a request. The answer to a poll may have megabytes of blocks.
+func (c *Client) timeout(ctx context.Context, to record.Peer, q message.Request) (context.Context, context.CancelFunc) {
+	if q.Kind() == message.KindPoll {
+		return c.RPC.WhileArriving(ctx, to.Addr, callTimeout)
+	}
+	return context.WithTimeout(ctx, callTimeout)
 }
 
 // pause waits before a member that failed is tried again.

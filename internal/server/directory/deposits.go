@@ -34,6 +34,9 @@ const (
 // A Vault keeps the members' deposits at a gateway. It shows only what is on its disk. A checkpoint
 // is shown only for a deposit that its member has signed, since the times of blocks tell when clients ask.
 type Vault struct {
+	Close func() // ends any fetch of blocks
+
+	life   context.Context
 	source *Source
 	opened time.Time
 	log    *blocklog.Log
@@ -67,7 +70,9 @@ func (d *savedDeposit) Code(c *wire.Codec) {
 
 // Vault returns the deposits that are kept beside a mirror's files.
 func (m *Mirror) Vault() *Vault {
-	return &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"))}
+	v := &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"))}
+	v.life, v.Close = context.WithCancel(context.Background())
+	return v
 }
 
 // Reader returns the blocks and checkpoints of the deposits, for a restore.
@@ -201,12 +206,12 @@ func (v *Vault) isFresh(signed time.Time) bool {
 
 // keepBlocks reports whether the blocks that lead up to a deposit's checkpoint are durable.
 func (v *Vault) keepBlocks(from record.Member, held *control.HeldDeposit, d *control.SealedDeposit) bool {
-	if d.After > 0 && (held.Era != d.Era || held.Height < d.After) {
+	if d.After > 0 && (held.Era != d.Era || held.Height < d.After) || d.Seen > 0 && d.Seen < held.Height {
 		return false
 	}
 	var parcel control.Parcel
 	if d.Parcel != (record.Hash{}) {
-		ctx, cancel := context.WithTimeout(context.Background(), parcelTimeout)
+		ctx, cancel := v.source.Client.WhileArriving(v.life, from.Addr, parcelTimeout) // The member then hears of it with a later deposit.
 		defer cancel()
 		reply, err := v.source.Client.Ask(ctx, from.Peer, &control.AskParcel{Hash: d.Parcel})
 		if err != nil || reply.Decode(&parcel) != nil || parcel.Hash() != d.Parcel {

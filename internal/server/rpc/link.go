@@ -39,6 +39,7 @@ type link struct {
 	ended  time.Time   // guarded by Pool.mu
 
 	heard atomic.Bool // bytes have arrived since the last check
+	large atomic.Bool // an answer of over fairBacklog has begun to arrive, and not ended
 	down  atomic.Bool // the server was found unreachable, and has sent nothing since
 
 	mu      sync.Mutex
@@ -168,6 +169,10 @@ func (l *link) readAnswer(r *bufio.Reader, maxReply int) error {
 	h, err := readHeader(r, maxReply)
 	if err != nil {
 		return err
+	}
+	if h.size > fairBacklog {
+		l.large.Store(true)
+		defer l.large.Store(false)
 	}
 	l.mu.Lock()
 	limit := l.pending[h.id].limit

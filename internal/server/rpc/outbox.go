@@ -3,13 +3,15 @@ package rpc
 import (
 	"math/bits"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	writeTimeout = 20 * time.Second
+	// A peer has writeTimeout to take each writeSlice, so that a large answer passes a slow line.
+	writeTimeout, writeSlice = 20 * time.Second, 64 << 10
 	// writeGap is the least time between small writes while busyCalls are open. They then
 	// carry many frames each, which spares both ends most of their system calls.
 	writeGap  = 2 * time.Millisecond
@@ -126,8 +128,7 @@ func (o *outbox) write() {
 		o.queued = nil
 		o.mu.Unlock()
 		o.wrote = time.Now()
-		o.conn.SetWriteDeadline(o.wrote.Add(writeTimeout))
-		if _, err := o.conn.Write(*b); err != nil {
+		if o.writeAll(*b) != nil {
 			o.conn.Close()
 		}
 		giveBack(b)
@@ -138,6 +139,16 @@ func (o *outbox) write() {
 			o.charged = o.backlog
 		}
 	}
+}
+
+func (o *outbox) writeAll(b []byte) error {
+	for slice := range slices.Chunk(b, writeSlice) {
+		o.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := o.conn.Write(slice); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // close closes the connection. No writer starts after it.

@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
 )
 
 // PoolConfig sets up a Pool. Zero means the default in brackets.
@@ -73,6 +74,31 @@ func (p *Pool) Close() {
 // within seconds, but one that is alive may take until ctx ends.
 func (p *Pool) Call(ctx context.Context, addr string, request []byte) ([]byte, error) {
 	return p.call(ctx, addr, call{kind: kindRequest, body: request, limit: p.cfg.MaxReply})
+}
+
+// longestAnswer bounds WhileArriving. The largest block takes that long at 10 kbit/s.
+const longestAnswer = time.Hour
+
+// WhileArriving is context.WithTimeout for a call whose answer may be large. The context outlasts wait while such an
+// answer is coming from addr. To give up would not stop that, and a repeat would only queue behind it.
+func (p *Pool) WhileArriving(ctx context.Context, addr string, wait time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, longestAnswer)
+	timer := time.AfterFunc(wait, func() {
+		for p.isArriving(addr) && host.Sleep(ctx, checkEvery) {
+		}
+		cancel()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (p *Pool) isArriving(addr string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l, known := p.links.Peek(addr)
+	return known && l.large.Load()
 }
 
 // Ping checks that the server at addr answers, and leaves a connection ready.

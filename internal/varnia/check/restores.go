@@ -27,20 +27,22 @@ func (j *judge) findRestores() (restores []restore) {
 			restores = append(restores, r)
 		}
 	}
-	all := slices.Clone(restores)
-	return slices.DeleteFunc(restores, func(r restore) bool {
-		// The logs are of one era, so they do not help a copy from before another restore.
-		superseded := slices.ContainsFunc(all, func(o restore) bool { return o.lost.Before(r.lost) && r.copied.Before(o.back.Add(findIn)) })
-		return !superseded && j.logsAreKept(r)
-	})
+	return slices.DeleteFunc(restores, j.logsAreKept)
 }
 
-// logsAreKept reports whether there are portals and gateways, all honest, that have had their disks until a restore has passed.
+// logsAreKept reports whether so many portals and gateways are honest, and have had their disks until a restore
+// has passed, that it must lose nothing. Of four or more, that is all but one. A restore hears portals through a gateway.
 func (j *judge) logsAreKept(r restore) bool {
-	witnesses := slices.Concat(j.byRole[scenario.Portal], j.byRole[scenario.Gateway])
-	return len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(m member) bool {
+	faulty := func(m member) bool {
 		return j.hostile[m] || j.fault(m, time.Time{}, r.back.Add(findIn), scenario.Kill, scenario.RestartEmpty, scenario.RestartOld) != nil
-	})
+	}
+	gateways := j.byRole[scenario.Gateway]
+	witnesses := slices.Concat(j.byRole[scenario.Portal], gateways)
+	sound := len(slices.DeleteFunc(slices.Clone(witnesses), faulty))
+	if len(gateways) == 1 && faulty(gateways[0]) {
+		return false
+	}
+	return sound > 0 && sound == len(witnesses) || sound >= 3 && sound == len(witnesses)-1
 }
 
 // restoreAt reports whether at t no council member that will run again had a

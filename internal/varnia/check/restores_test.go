@@ -130,6 +130,25 @@ func TestPromisesHoldThroughARestore(t *testing.T) {
 	}
 }
 
+// Bug 4439.
+func TestARestoreExcusesNothingForOneWitnessOfFour(t *testing.T) {
+	for lost, excused := range map[int]bool{1: false, 2: true} {
+		s := newStory(t)
+		for i := range 4 {
+			portal := member{Role: scenario.Portal, Index: 9 + i}
+			s.Add(history.Joined{At: genesis, Who: portal})
+			if i < lost {
+				s.Add(history.Fault{Kind: scenario.RestartEmpty, Who: []member{portal}, From: at(170), Until: at(175)})
+			}
+		}
+		s.loseMembersDisks(scenario.RestartEmpty, scenario.RestartOld, scenario.RestartEmpty)
+		s.Add(history.Redeemed{End: at(300), Identity: s.redeem(150, 0), Unknown: true})
+		if p := s.judge(t).Promises[identities]; (p.Apart == 1) != excused || (p.Violations == 0) != excused {
+			t.Errorf("after %d have lost their disks: %+v", lost, p)
+		}
+	}
+}
+
 func TestARestoreExcusesNothingWhileTheWitnessesHaveTheirDisks(t *testing.T) {
 	for kind, excused := range map[scenario.Kind]bool{scenario.Restart: false, scenario.RestartEmpty: true, scenario.Kill: true} {
 		s, portal := newStory(t), member{Role: scenario.Portal, Index: 9}

@@ -177,10 +177,26 @@ func (m *machine) declare(ctx context.Context, member *plan.Member, backup strin
 		if strings.Contains(string(said), "add --newest") { // A gateway is hostile or lost.
 			again = append(again, "--newest")
 		}
-		lost := func(p *plan.Member) bool { return p.Hostile || killed(p, m.now()) }
-		if strings.Contains(string(said), "add --lossy") && slices.ContainsFunc(m.Members(scenario.Portal), lost) {
+		if strings.Contains(string(said), "add --lossy") && !m.awaitsWitness(string(said)) {
 			again = append(again, "--lossy")
 		}
 		m.sleepUntil(ctx, m.now()+time.Second)
 	}
 }
+
+// awaitsWitness reports whether a refusal is for want of witnesses, and one that is honest is out of action only for now.
+// Portals take some seconds to call, once they or a gateway are back.
+func (m *machine) awaitsWitness(refusal string) bool {
+	if !strings.Contains(refusal, recovery.ErrUnheard.Error()) {
+		return false
+	}
+	lost := func(w *plan.Member) bool { return w.Hostile || killed(w, m.now()) }
+	away := func(w *plan.Member) bool {
+		return !lost(w) && slices.ContainsFunc(w.Faults, func(f plan.Fault) bool { return f.From <= m.now() && m.now() < f.Until+refusalAge })
+	}
+	portals := m.Members(scenario.Portal)
+	return !slices.ContainsFunc(portals, lost) || slices.ContainsFunc(slices.Concat(portals, m.Members(scenario.Gateway)), away)
+}
+
+// refusalAge is how long before a refusal the witness that it names may have been asked.
+const refusalAge = 20 * time.Second

@@ -54,6 +54,8 @@ type SealedDeposit struct {
 	// and only if it has a checkpoint of the era at After or later, unless that is zero. So its log has no gap that others do not fill.
 	Parcel record.Hash
 	After  uint64
+	// Seen is the Height that the gateway last showed, unless that is zero. If it has more by now, it only shows that: the Parcel may repeat a long fetch.
+	Seen uint64
 }
 
 func (d *SealedDeposit) Code(c *wire.Codec) {
@@ -63,6 +65,9 @@ func (d *SealedDeposit) Code(c *wire.Codec) {
 	if c.More() {
 		d.Parcel.Code(c)
 		c.U64(&d.After)
+	}
+	if c.More() {
+		c.U64(&d.Seen)
 	}
 }
 
