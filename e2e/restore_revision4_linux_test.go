@@ -54,6 +54,8 @@ func TestALogCopyOfRevision4IsRestoredWhole(t *testing.T) {
 	s.program = old
 	s.start("HOPSCOTCH_PUZZLE_KIB=64", "HOPSCOTCH_CLIENT_EFFORT=8")
 	check(t, json.Unmarshal(read(t, s.dir, "members.json"), &s.members))
+	s.client = s.members[0]
+	s.client = s.newcomer(s.users)
 	council, folder, backup := s.all("council")[0], filepath.Join(t.TempDir(), "log"), filepath.Join(t.TempDir(), "data")
 	check(t, os.Mkdir(folder, 0o700))
 	check(t, os.Symlink(folder, filepath.Join(council.Dir, recovery.LogCopyLink)))

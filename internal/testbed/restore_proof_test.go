@@ -1,6 +1,7 @@
 package testbed_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,10 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/recovery"
+	"example.com/hopscotch/internal/council/rosters"
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
@@ -26,10 +31,6 @@ func copyOf(w *testbed.World, dir string) string {
 func putBack(w *testbed.World, copied, dir string) {
 	check(w, os.RemoveAll(dir))
 	check(w, os.CopyFS(dir, os.DirFS(copied)))
-}
-
-func awaitHealthy(w *testbed.World, m *testbed.Server) {
-	w.Await(m.Name+" is healthy", 2*time.Minute, func() bool { return m.Health() == "ok" })
 }
 
 // Bugs 4002 and 4151. The whole server is lost, and the folder comes back from its backup, in place of the link or behind it.
@@ -57,6 +58,70 @@ func TestALogCopyThatCameBackWithTheBackupProvesNothing(t *testing.T) {
 		linkLogCopy(w, member, folder)
 		restoreAll(w, backup, nothingLost)
 		time.Sleep(time.Minute)
+		expectSuccessor(w, newcomer)
+	})
+}
+
+// Bug 4351. The member goes on without its copy, and the backup brings the link back.
+func TestALogCopyThatWasUnlinkedProvesNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, loneServer, func(w *testbed.World) {
+		member, folder, witnesses := w.Members[0], t.TempDir(), slices.Concat(w.Gateways, w.Portals)
+		linkLogCopy(w, member, folder)
+		backup := member.BackUp()
+		join(w)
+		time.Sleep(2 * time.Second)
+		check(w, os.Remove(filepath.Join(member.Dir(), recovery.LogCopyLink)))
+		time.Sleep(2 * time.Second)
+		join(w)
+		loseCouncil(w)
+		witnesses.LoseDisk()
+		witnesses.Start()
+		linkLogCopy(w, member, folder)
+		expectRefusal(w, member, backup, "is not up to date", vouch)
+	})
+}
+
+// Bug 4003. The council is lost when only the portals have its drafts. A member that has signed a restore can never sign the amendment.
+func TestARestoreHearsOfAnAmendmentThatOnlyPortalsHave(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	refuseDrafts := func(_ int, cfg *gateway.Config) {
+		cfg.Wrap = func(honest gateway.Answerer) gateway.Answerer {
+			return func(ctx context.Context, req *message.RawRequest) message.Reply {
+				var signed control.Signed
+				var d control.SealedDeposit
+				if req.Kind == message.KindDeposit && req.Decode(&signed) == nil && signed.Request.Decode(&d) == nil && d.Draft != nil {
+					return message.Later(time.Second, "")
+				}
+				return honest(ctx, req)
+			}
+		}
+	}
+	testbed.Run(t, testbed.Plan{Members: 4, Gateway: refuseDrafts}, func(w *testbed.World) {
+		backup, next := w.Members[0].BackUp(), *w.Network().Roster()
+		newcomer := join(w)
+		next.Version++
+		for _, m := range w.Members {
+			check(w, rosters.Approve(m.Dir(), w.Network(), next))
+		}
+		time.Sleep(20 * time.Second)
+		loseCouncil(w)
+		from := backup
+		for _, m := range w.Members[:3] {
+			if said, err := m.Restore(from); err != nil || !strings.Contains(said, "NOT RESTORED YET") {
+				t.Fatal(said, err)
+			}
+			from = w.Members[0].Origin()
+		}
+		w.Members.Start()
+		time.Sleep(time.Minute)
+		w.Members.Stop()
+		restoreAll(w, backup, nothingLost) // Bug 4801: each member has gathered its own signatures for that roster.
+		join(w)
+		loseCouncil(w)
+		restoreAll(w, backup, nothingLost, again)
 		expectSuccessor(w, newcomer)
 	})
 }

@@ -383,6 +383,24 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (narrowed, open).
 - [872](872-a-narrow-route-for-ipv6.md) Bug 372: a client with a narrow route for IPv6 claims to have none.
 
+## Restores, from 259a0610 on
+
+- [4002](4002-an-old-log-copy-was-believed.md) A `log-copy` that had gone back with the backup was believed.
+- [4159](4159-a-fork-was-called-whole.md) A fork was called whole.
+- [4550](4550-a-damaged-checkpoint-vouched.md) A witness with a damaged checkpoint vouched for a restore.
+- [4151](4151-a-loss-was-signed-unasked.md) A loss was signed unasked.
+- [4001](4001-old-logs-hid-the-new.md) An earlier network's logs hid the new one's blocks.
+- [4352](4352-a-second-restore-lost-the-later-era.md) A second restore before a new backup lost the later era.
+- [4161](4161-log-copy-was-demanded.md) With `log-copy` out of reach, a restore demanded `--lossy`.
+- [4157](4157-old-clients-deleted-their-spares.md) After a whole restore, clients of revision 3 deleted their spares.
+- [4552](4552-a-rival-that-could-not-be-written.md) An old copy of a lone server served on, if it could not write.
+- [4556](4556-unreadable-was-taken-for-absent.md) Unreadable files were taken for absent ones.
+- [4000](4000-slow-witnesses-never-caught-up.md) Witnesses on a slow line never caught up.
+- [4003](4003-a-restore-split-over-a-draft.md) A restore in mid-amendment split the members.
+- [4801](4801-an-origin-differed-by-its-signatures.md) A sound origin was refused after a recalled amendment.
+- [4355](4355-later-checkpoints-were-ignored.md) A restore ignored later checkpoints without a word.
+- [4438](4438-whole-restores-were-not-judged.md) The second client and Varnia excused restores that must be whole.
+
 ## Bugs found from ec0de8b0 on
 
 - [1201](1201-a-standby-succeeded-in-its-own-home.md) a standby succeeded in its own home, and no snapshot would load.

@@ -216,7 +216,7 @@ func (r *Restore) prove(l *logs, x *ledger.Extract, s *state.State, from mark) e
 	if _, sits := s.Network().Roster().MemberByKey(r.Seed.Signer().Key()); !sits {
 		return errNewMember
 	}
-	return l.explain(e, verdict)
+	return l.explain(e, verdict, r.Backup)
 }
 
 // checkWhole returns why another operator's origin file may lack something, or nil.

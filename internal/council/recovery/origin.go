@@ -222,6 +222,9 @@ func readOrigin(path string, n *record.Network, published []*placement.Table, dr
 			certified = append(certified, verified)
 		}
 	}
+	if claimed.Network().Roster().Hash() == n.Roster().Hash() {
+		n = claimed.Network() // Members may hold different signatures for an amendment that passed outside the ledger.
+	}
 	own, r, err := originFrom(x, n, certified, drafted)
 	if err == nil && !bytes.Equal(own, origin) {
 		err = errors.New("it is not what its backup gives: trust neither it nor whoever made it")

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
@@ -27,25 +28,28 @@ const (
 	maxRecipe  = 4 << 20          // so that a parcel has room for it
 )
 
-// A recipe says how an origin was made: from the state at some block, and the directories that it lacked.
+// A recipe says how an origin was made: from the state at some block, and the rosters and directories that it lacked.
 type recipe struct {
-	origin record.Hash
-	chain  string
-	height uint64
-	issued []placement.Directory
-	drafts []placement.Draft
+	origin  record.Hash
+	chain   string
+	height  uint64
+	rosters []record.Roster // as they were then signed: members may hold different signatures for one that passed outside the ledger
+	issued  []placement.Directory
+	drafts  []placement.Draft
 }
 
 func (r *recipe) Code(c *wire.Codec) {
 	r.origin.Code(c)
 	c.String(&r.chain, math.MaxUint8)
 	c.U64(&r.height)
+	wire.List(c, &r.rosters, record.MaxRosters)
 	wire.List(c, &r.issued, directory.MaxRecalled)
 	wire.List(c, &r.drafts, directory.MaxRecalled)
 }
 
 // recall turns a backup's state into an origin, and notes what that took.
 func (r *recipe) recall(s *state.State, n *record.Network, published []*placement.Table, drafts []placement.Draft) ([]byte, error) {
+	r.rosters = n.Rosters(s.Network().Roster().Version + 1)
 	if _, err := s.Recall(n, nil); err != nil {
 		return nil, err
 	}
@@ -168,8 +172,13 @@ func (l *logs) cook(r *recipe, x *ledger.Extract, e era) []byte {
 	if err != nil {
 		return nil
 	}
+	own := s.Network().Rosters(0)
+	known, err := record.NewNetwork(own[0], slices.Concat(own[1:], r.rosters, e.before.Rosters(0))...)
+	if err != nil {
+		return nil
+	}
 	var made recipe
-	origin, err := made.recall(s, e.before, tables, r.drafts)
+	origin, err := made.recall(s, known, tables, r.drafts)
 	if err != nil || made.origin != e.first.Origin {
 		return nil
 	}

@@ -33,7 +33,7 @@ func (t testimony) trouble() string {
 	case t.position > onChain:
 		return "shows a block that the restore lacks"
 	case t.provenance == doubtful:
-		return "has a new disk, or one that was put back from a copy"
+		return "has a new disk, or one that was put back from a copy, or is not up to date"
 	case t.provenance == likely:
 		return "may have gone back with the backup"
 	}
@@ -41,7 +41,7 @@ func (t testimony) trouble() string {
 }
 
 // explain adds to a verdict what is wrong with each source, and what the operator can do.
-func (l *logs) explain(e evidence, verdict error) error {
+func (l *logs) explain(e evidence, verdict error, backup string) error {
 	troubles, answered := map[string]bool{}, map[source]bool{}
 	for _, s := range l.shelves {
 		answered[s.source] = answered[s.source] || !s.silent
@@ -69,8 +69,11 @@ func (l *logs) explain(e evidence, verdict error) error {
 	}
 	if _, has := answered[theCopy]; has {
 		advice += "\n" + LogCopyLink + " must be the link to the folder that the member last wrote to, with that disk mounted. A backup may have turned it into a folder."
-	} else if IsLone(l.network.Roster()) {
+	} else if len(l.network.Roster().Members) == 1 {
 		advice += "\nIf the member kept its log on another disk, link that folder as " + LogCopyLink + " again."
+	}
+	if folders, _ := notedFolders(backup); len(folders) > 0 { // It is only advice.
+		advice += fmt.Sprintf("\nWhen the backup was taken, the member's log was kept in %q.", folders[0])
 	}
 	advice += "\nA newer backup may have what is missing, and so may the disk of a member, or of a portal or gateway that was replaced."
 	if e.judge(true) == nil {

@@ -80,6 +80,7 @@ func (w *Witnesses) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { w.keepDeposits(ctx) })
 	wg.Go(func() { w.keepLogCopy(ctx) })
+	wg.Go(func() { w.followLink(ctx) })
 	w.followDrafts(ctx)
 }
 
