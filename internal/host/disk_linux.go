@@ -1,6 +1,10 @@
 package host
 
-import "syscall"
+import (
+	"errors"
+	"os"
+	"syscall"
+)
 
 // FreeBytes returns the room that is left on the disk that has path, if that is known.
 func FreeBytes(path string) (free int64, known bool) {
@@ -15,4 +19,13 @@ func FreeBytes(path string) (free int64, known bool) {
 func SameDisk(a, b string) bool {
 	var one, other syscall.Stat_t
 	return syscall.Stat(a, &one) == nil && syscall.Stat(b, &other) == nil && one.Dev == other.Dev
+}
+
+// Allocate makes a file at least so long, and has its disk set that room aside.
+func Allocate(path string, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syscall.Fallocate(int(f.Fd()), 0, 0, size), f.Close())
 }

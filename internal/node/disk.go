@@ -115,7 +115,7 @@ func (n *node) restore() {
 		}
 		if bad := r.Restore(saved.Items, now); bad > 0 || err != nil {
 			n.Log.Warn("some saved data is unusable; it will be fetched again", "items", bad, "err", err)
-		} else if host.Original(path, data) && (wholeLog || !hasLog) {
+		} else if host.Original(path, data) && host.ShowsCopies(path) && (wholeLog || !hasLog) {
 			r.KeptDisk(saved.Intact)
 		}
 		r.Restore(append(notices.Items, logged...), now) // Some may be for epochs that have been dropped since.

@@ -400,6 +400,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4801](4801-an-origin-differed-by-its-signatures.md) A sound origin was refused after a recalled amendment.
 - [4355](4355-later-checkpoints-were-ignored.md) A restore ignored later checkpoints without a word.
 - [4438](4438-whole-restores-were-not-judged.md) The second client and Varnia excused restores that must be whole.
+- [4053](4053-full-disks-at-witnesses.md) Full disks at both gateways stopped every move.
+- [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
+- [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.
+- [4350](4350-one-server-and-its-users-wallets.md) One server confirms homes that are on one disk (open).
+- [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221 (partly open).
 
 ## Bugs found from ec0de8b0 on
 

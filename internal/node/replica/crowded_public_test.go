@@ -108,6 +108,15 @@ func TestEndedLeasesLeaveRoomForANewRelay(t *testing.T) {
 	if secret, _ := c.lease(); c.listed(node, secret) >= 0 {
 		t.Error("its time was fast, so it has dropped live leases, and it says that there are none")
 	}
+
+	// Bug 4369.
+	restarted := c.founder(0)
+	if bad := restarted.Restore(node.Unsaved().Items, c.now); bad > 0 {
+		t.Fatalf("%d of its own items are bad", bad)
+	}
+	if secret, _ := c.lease(); c.listed(restarted, secret) >= 0 {
+		t.Error("it has forgotten that at a restart")
+	}
 }
 
 func TestPeersSettleThoughOnlyOneHasDroppedEndedLeases(t *testing.T) {

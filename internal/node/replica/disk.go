@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -11,12 +12,25 @@ import (
 
 // A Replica is saved as a snapshot: a list of items, each a tag and a body. The shards
 // are among them, so that no registration is ever on disk without its shard. Every item
-// is signed, so a damaged one is detected when it is read back.
+// that could be served is signed, so a damaged one is detected when it is read back.
 const (
 	tagShard  = 1 // a control.NodeShards
 	tagRecord = 2 // a registration or a notice
 	tagUnused = 3 // older files may have these, which say nothing that is still needed
+	tagSwept  = 4 // a sweptItem
 )
+
+// A sweptItem says when a store last dropped records. If the time has gone back since, it may lack live ones.
+type sweptItem struct {
+	epoch, shard uint32
+	at           time.Time
+}
+
+func (s *sweptItem) Code(c *wire.Codec) {
+	c.U32(&s.epoch)
+	c.U32(&s.shard)
+	c.Time(&s.at)
+}
 
 // A Mark numbers a change to a Replica. Later changes have higher marks.
 type Mark uint64
@@ -73,6 +87,9 @@ func (r *Replica) Unsaved() *Snapshot {
 		w.Items = append(w.Items, wire.Append([]byte{tagShard}, shards))
 		for _, slot := range slices.SortedFunc(maps.Keys(s.entries), Slot.compare) {
 			w.Items = append(w.Items, append([]byte{tagRecord}, s.entries[slot].Bytes()...))
+		}
+		if !s.swept.IsZero() {
+			w.Items = append(w.Items, wire.Append([]byte{tagSwept}, &sweptItem{s.epoch(), s.shard.Index(), s.swept}))
 		}
 	}
 	return w
@@ -131,6 +148,15 @@ func (r *Replica) restore(item []byte, now Now) error {
 			return err
 		}
 		return r.AddShards(&shards, now)
+	case len(item) > 0 && item[0] == tagSwept:
+		var swept sweptItem
+		err := wire.Unmarshal(item[1:], &swept)
+		for _, s := range r.stores {
+			if err == nil && s.epoch() == swept.epoch && s.shard.Index() == swept.shard {
+				s.swept = latest(s.swept, swept.at)
+			}
+		}
+		return err
 	case len(item) > 0 && item[0] == tagUnused:
 		return nil
 	}

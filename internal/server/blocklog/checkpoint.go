@@ -29,9 +29,9 @@ type Checkpoint struct {
 func (l *Log) SaveCheckpoint(member uint16, path string, c Checkpoint) error {
 	file := append(bytes.Clone(c.Data), stampMark...)
 	if !c.Original {
-		return host.WriteFile(path, file, 0o600)
+		return l.reserve.write(len(file), func() error { return host.WriteFile(path, file, 0o600) })
 	}
-	if err := host.WriteStamped(path, file); err != nil {
+	if err := l.reserve.write(len(file), func() error { return host.WriteStamped(path, file) }); err != nil {
 		return err
 	}
 	if err := host.RemoveStamp(l.earlierStamp(member)); !host.NeverWritten(err) {
@@ -47,7 +47,7 @@ func (l *Log) ReadCheckpoint(member uint16, path string) (Checkpoint, error) {
 		return Checkpoint{}, err
 	}
 	if end := bytes.LastIndex(file, []byte(stampMark)); end >= 0 {
-		return Checkpoint{file[:end], host.Original(path, file)}, nil
+		return Checkpoint{file[:end], host.Original(path, file) && host.ShowsCopies(path)}, nil
 	}
 	stamp := l.earlierStamp(member)
 	_, err = os.Stat(stamp)

@@ -37,7 +37,6 @@ const (
 
 	// A log takes no more than maxBytes, nor more than half of the room that its disk would have without it.
 	maxBytes = 8 << 30
-	maxAge   = 35 * 24 * time.Hour
 	// pruneEvery is for files that grow slowly.
 	pruneEvery = time.Hour
 )
@@ -48,6 +47,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Log struct {
 	dir      string
 	limit    int64
+	reserve  reserve
 	tails    sync.Map // a *tail for each member
 	pruning  sync.Mutex
 	pruned   time.Time
@@ -62,7 +62,9 @@ type tail struct {
 }
 
 // Open returns the log in dir, which need not exist yet.
-func Open(dir string) *Log { return &Log{dir: dir, limit: maxBytes} }
+func Open(dir string) *Log {
+	return &Log{dir: dir, limit: maxBytes, reserve: reserve{path: filepath.Join(dir, reserveFile)}}
+}
 
 func (l *Log) folder(member uint16) string { return filepath.Join(l.dir, strconv.Itoa(int(member))) }
 
@@ -72,7 +74,7 @@ func (l *Log) Append(member uint16, era uint32, p control.Parcel) error {
 		return nil
 	}
 	l.prune(int64(len(p.Sealed)))
-	return l.write(member, fmt.Sprintf(fileName, era, p.First), p.Sealed)
+	return l.reserve.write(len(p.Sealed), func() error { return l.write(member, fmt.Sprintf(fileName, era, p.First), p.Sealed) })
 }
 
 // write appends to the member's newest file, or begins one with this name.

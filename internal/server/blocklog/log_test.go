@@ -91,7 +91,7 @@ func TestAFloodByOneMemberStaysInBoundsAndCostsOthersNothing(t *testing.T) {
 	for n := range uint64(60) {
 		add(t, l, 2, 0, 1, megabyte(n))
 	}
-	if _, total, _ := l.shares(); total > l.limit+1<<20 {
+	if _, total := l.shares(); total > l.limit+1<<20 {
 		t.Errorf("the log has %d MiB", total>>20)
 	}
 	if !has(fileWith(t, l, 1, 0, 1), megabyte(0)) {
@@ -99,19 +99,18 @@ func TestAFloodByOneMemberStaysInBoundsAndCostsOthersNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatIsLongBeforeTheNewestIsPrunedForItsAge(t *testing.T) {
+// Bug 4406. No witness can know how old the newest backup is.
+func TestNothingIsPrunedWhileThereIsRoom(t *testing.T) {
 	dir := t.TempDir()
 	for n := range uint64(12) {
 		add(t, Open(dir), 1, 0, 1+n, megabyte(n))
 	}
 	paths, _ := filepath.Glob(filepath.Join(dir, "1", "*"))
-	for i, age := range []time.Duration{3 * maxAge, maxAge + time.Hour, maxAge} { // as after a long outage
-		os.Chtimes(paths[i], time.Time{}, time.Now().Add(-age))
-	}
+	os.Chtimes(paths[0], time.Time{}, time.Now().AddDate(-1, 0, 0))
 	l := Open(dir)
 	add(t, l, 1, 0, 13, []byte("new"))
-	if len(fileWith(t, l, 1, 0, 1)) > 0 || !has(fileWith(t, l, 1, 0, 5), megabyte(4)) {
-		t.Error("the wrong files are left")
+	if !has(fileWith(t, l, 1, 0, 1), megabyte(0)) {
+		t.Error("the oldest file is gone")
 	}
 }
 

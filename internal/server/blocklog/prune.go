@@ -39,11 +39,9 @@ func (l *Log) prune(added int64) {
 	}
 	l.unpruned.Store(0)
 	l.pruned = time.Now()
-	shares, total, newest := l.shares()
-	for _, s := range shares { // Age is counted from the newest file, so that a council's outage or a wrong date costs nothing.
-		for len(s.files) > 1 && min(newest.Sub(s.files[0].ModTime()), time.Since(s.files[0].ModTime())) > maxAge {
-			total -= s.dropOldest()
-		}
+	shares, total := l.shares()
+	if host.MakeDir(l.dir) == nil {
+		l.reserve.fill(total)
 	}
 	limit := l.limit
 	if free, known := host.FreeBytes(l.dir); known {
@@ -59,7 +57,7 @@ func (l *Log) prune(added int64) {
 }
 
 // shares lists what it can read.
-func (l *Log) shares() (shares []*share, total int64, newest time.Time) {
+func (l *Log) shares() (shares []*share, total int64) {
 	folders, _ := os.ReadDir(l.dir)
 	for _, folder := range folders {
 		s := &share{folder: filepath.Join(l.dir, folder.Name())}
@@ -70,11 +68,8 @@ func (l *Log) shares() (shares []*share, total int64, newest time.Time) {
 				continue
 			}
 			s.files, s.bytes = append(s.files, info), s.bytes+info.Size()
-			if info.ModTime().After(newest) {
-				newest = info.ModTime()
-			}
 		}
 		shares, total = append(shares, s), total+s.bytes
 	}
-	return shares, total, newest
+	return shares, total
 }

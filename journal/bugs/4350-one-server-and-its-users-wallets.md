@@ -1,0 +1,20 @@
+# 4350: One server confirms homes that are on one disk (open)
+
+**Found by** a model that read the guide, and then showed it: eight identities of 16 were lost with the disk.
+
+**Cause.** `log-copy` is only advised. Without it, the users' wallets are all that is left.
+
+**Can the wallets give it back?** This was worked through on paper, and not built.
+
+*Spares and invitations cannot be honoured, in any design.* In one run a voucher is unspent. In another it was spent after the backup, and its owner kept the bytes. The server's disks and the wallet are the same in both. The first needs a yes, and the second a no, or one puzzle buys two homes.
+
+*Homes cannot, from today's wallets.* A wallet has its own seed, the home's secret, and the council's signature on the home's name. All but the seed are the same for everyone in that home, and nothing that the council signed ties that seed to it. So one informer could claim any number of identities there, and fill the home.
+A home that was opened after the backup is also not in the state. To give it a relay would show a new one to someone who has paid nothing.
+
+*A later design could.* The council would sign a receipt of identity, home and seat, and a new kind of entry would take those back in. That needs a new message, a rule of the ledger and a change to every wallet, and helps only people who joined after it.
+
+*Giving no home until there is a copy* would end the loss, and also stop every network that follows the guide today, unless its operator has a second machine. With a flag to waive it, it is the same warning once more.
+
+**What did change.** The restore no longer signs this loss unasked ([4151](4151-a-loss-was-signed-unasked.md)), and the bug is listed as lost data.
+
+**Test.** `TestALoneServerThatIsLostGivesPeopleTheirHomesBack` is marked.
