@@ -20,6 +20,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/browse"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/household"
 	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
@@ -54,8 +55,8 @@ if it is another site's page that loads them. A network matches only programs
 that ask for an address, since no name is resolved to check it.
 
 With --tun, on Linux and as root, every program's TCP, UDP and DNS goes through
-the tunnel, with no proxy to set. If it is killed the machine stays offline, until
-it is started again or you run "hopscotch tun-off". Your own network is reached
+the tunnel, with no proxy to set. Unless you end it with Ctrl-C the machine stays offline,
+until it is started again or you run "hopscotch tun-off". Your own network is reached
 only if --direct lists it. It needs systemd, to stay offline after a restart too.
 
 It is also a pluggable transport. In torrc:
@@ -74,7 +75,7 @@ It is also a pluggable transport. In torrc:
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
 			if c.link = cmp.Or(fs.Arg(0), *link); !pt.Managed(os.Getenv) {
-				return run(ctx)
+				return c.shutUnattended(ctx, run(ctx))
 			}
 			if c.tor, err = pt.Greet(os.Getenv, os.Stdout); err != nil {
 				return err
@@ -111,7 +112,8 @@ type connection struct {
 	tun, openAfterRestart bool
 	direct                proxy.Direct
 	tor                   *pt.Tor // nil unless Tor started it
-	// started is nil unless a page with buttons started it.
+	// These are nil unless a page with buttons started it.
+	house   *household.House
 	started func(user panel.Client, proxy string, parts ...panel.Part)
 }
 
@@ -130,7 +132,8 @@ func clientStore(dir string) client.Store { return client.Dir(filepath.Join(dir,
 
 func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	tunnel.LimitMemory()
-	c.link = cmp.Or(c.link, handedLink(p.Dir))
+	c.link = linkFor(p.Dir, c.link)
+	noteRunningLink(p.Dir)
 	if c.tor != nil && !p.Host.Bind.Is6() {
 		p.Host.Bind6 = c.tor.Bind6
 	}
@@ -158,7 +161,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	}
 	user, err := client.New(cfg)
 	if err != nil {
-		return err
+		return explainOtherNetwork(err, p.Dir, c.link)
 	}
 	defer func() { err = cmp.Or(user.Close(), err) }()
 	p.Metrics.Check("tunnel", func() error {
@@ -168,12 +171,21 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
-	server := proxy.Proxy{Dial: c.direct.Route(p.Host, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
+	house := c.house
+	if house == nil {
+		var closeHouse func()
+		house, closeHouse = keepHousehold(ctx, p)
+		defer closeHouse()
+	}
+	dial := house.Share(user.DialContext)
+	server := proxy.Proxy{Dial: c.direct.Route(p.Host, dial), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	server.Mistaken, server.Password, server.SparesLoopback = reporter.PrintError, password, true
 	server.Obstacle = func() string { return user.Status().Obstacle }
 	var parts []panel.Part // of the page, in order
 	if !c.tun && c.tor == nil {
-		browsers := browse.New(p.Dir, server)
+		forSites := server
+		forSites.Dial = c.direct.RouteAway(p.Host, dial)
+		browsers := browse.New(p.Dir, forSites)
 		defer browsers.Close()
 		parts = append(parts, browsers)
 	}
@@ -181,19 +193,19 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	updates, stopWatching := c.watchReleases(ctx, p, user)
 	defer stopWatching()
 	parts = append(parts, updates...)
-	phones, stopPhones := carryHousehold(ctx, p, user)
-	defer stopPhones()
-	parts = append(parts, phones)
+	if c.house == nil {
+		parts = append(parts, household.NewPart(house))
+	}
+	defer carryHousehold(ctx, p, house, user)()
 	if c.started != nil {
 		c.started(user, ln.Addr().String(), parts...)
 	} else {
 		page := panel.Watch(p.Host.Now, user, ln.Addr().String(), parts...)
 		defer statuspage.Serve(p.Dir, page.Page, page.Press)()
 	}
-	stopped := ctx.Err
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.tun {
-		tasks.Go(func() error { return c.serveTUN(ctx, stopped, p, user, server.Refused) })
+		tasks.Go(func() error { return c.serveTUN(ctx, p, dial, server.Refused) })
 	} else {
 		tasks.Go(func() error { return yieldToTUN(ctx) })
 	}
@@ -207,6 +219,15 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 	go user.Connect(ctx) // It returns once the client is connected or closed.
 	reporter.Run(ctx, p.Host.Now)
 	return tasks.Wait()
+}
+
+// explainOtherNetwork adds to a client's error how to keep a second network, if the link is for one.
+func explainOtherNetwork(err error, dir, text string) error {
+	link, unparsed := record.ParseUserLink(text)
+	if joined, _, _ := client.Joined(clientStore(dir)); unparsed != nil || joined == "" || joined == link.Network.String() {
+		return err
+	}
+	return fmt.Errorf("%w\n%s: %s", err, "Give another with --dir or, to forget the first network and its vouchers, quit and delete this folder", dir)
 }
 
 // announce tells Tor or the person where the proxy listens.
