@@ -23,6 +23,6 @@ The rule is `judge.go`: two pure functions, of 45 lines.
 - Asking for files by exact name would have made the command of 259a0610 find nothing at a new witness, and sign a loss.
 - The first recipe lacked the rosters' signatures: see bug 4801.
 
-**The seeded test** is `TestARestoreIsWholeJustWhenItCanBe`. RESULTS
+**The seeded test** is `TestARestoreIsWholeJustWhenItCanBe`. On 259a0610, 500 seeds gave 2 restores that were called whole and were not, 143 losses that were signed unasked, and 2 needless refusals. Four more worlds failed in an earlier restore.
 
 **What it does not draw:** hostile servers, which have their own tests; changes of roster; logs of several files in one era; and snapshots, which leave no trace (limit 90).

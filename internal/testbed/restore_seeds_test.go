@@ -269,6 +269,13 @@ func (r ruin) spared(prefix string, harmless ...fate) bool {
 	return true
 }
 
+var readable = []fate{old, copied, cutShort, absent, anothers}
+
+// isDown reports whether it is a gateway's, and that would refuse to start.
+func (r ruin) isDown() bool {
+	return r.kind == "gateway" && !(r.spared("directory-", readable...) && r.spared("draft-", readable...) && r.spared("network.json", readable...))
+}
+
 // reach returns the height of a member's checkpoint on an undamaged disk, and the prefix of that member's files of blocks.
 func (d *disk) reach(member int) (height uint64, blocks string) {
 	blocks = fmt.Sprintf("blocks/%d/", member)
@@ -311,8 +318,7 @@ func (h *history) isDue(backup ruin, logs []ruin, furthest map[*disk][]string) b
 		if r.server != nil && !(r.spared("network.json", copied) && r.spared("mirror/network.json", copied)) {
 			return false // It may not know the era.
 		}
-		readable := []fate{old, copied, cutShort, absent, anothers}
-		if r.kind == "gateway" && !(r.spared("deposit-", readable...) && r.spared("directory-", readable...) && r.spared("draft-", readable...)) {
+		if r.isDown() || r.kind == "gateway" && !r.spared("deposit-", readable...) {
 			return false // It cannot say what the council has published or drafted, so the operator must mend it, or do without it.
 		}
 		sound := r.spared("checkpoint-") && r.spared("deposit-") && r.spared("blocks/stamp-")
@@ -340,9 +346,16 @@ func (h *history) try(seed int) {
 		story += fmt.Sprintf(", %s %v", r.kind, r.fates)
 	}
 
-	h.witnesses().Start()
+	var without []string
+	for _, r := range logs {
+		if r.isDown() {
+			without = append(without, h.network.Roster().Gateways[r.server.Index].URL)
+		} else if r.server != nil {
+			r.server.Start()
+		}
+	}
 	first, due := h.Members[0], h.isDue(backup, logs, furthest)
-	said, err := first.Restore(path, again)
+	said, err := first.Restore(path, again, func(r *recovery.Restore) { r.Without, r.Newest = without, true })
 	_, unsigned := os.Stat(filepath.Join(first.Dir(), recovery.DeclarationFile))
 	switch {
 	case err == nil && strings.Contains(said, nothingLost):

@@ -11,4 +11,4 @@
 | Blocks that are dropped for room | Open. Witnesses would have to keep a sealed snapshot, and prune only behind it. That is the whole state, sent to each keeper in parts that can be resumed, and was not built |
 | A member that joined later cannot open the blocks (4354) | Open. Sealing old keys to new members would do, at the price that each new member can read all history. An operator who sat then can make the origin, and one must remain anyway to pass on the council's key |
 
-**Test.** `TestARestoreThatLacksABlockVoidsTheVouchers` has the pruned logs.
+**Test.** `TestABackupThatIsOlderThanTheLogsLosesNothing` is marked.
