@@ -80,7 +80,7 @@ type consignment struct {
 // consign returns what a witness should save next. That reaches what is saved, so that it is never a witness to less.
 func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	t := w.lock()
-	roster, has, saved, keeper := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now())
+	roster, has, saved, keeper, remembers := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now()), t.words[who] == sound
 	w.mu.Unlock()
 	after, upTo := max(has, saved), max(has, saved)
 	if keeper {
@@ -100,8 +100,18 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	if has > saved {
 		c.after = has
 	}
+	if loaded, _ := w.Ledger.Loaded(); !remembers && stretch.Last < loaded { // More may have been saved before this member started.
+		c.checkpoint = markPartial(c.checkpoint)
+	}
 	c.parcel, err = w.seal(roster, stretch)
 	w.lock().noteSent(who, len(c.parcel.Sealed))
 	w.mu.Unlock()
 	return c, err
+}
+
+func markPartial(checkpoint []byte) []byte {
+	if len(checkpoint) == 0 {
+		return nil
+	}
+	return append([]byte(partialMark), checkpoint...)
 }
