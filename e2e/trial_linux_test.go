@@ -45,6 +45,17 @@ func (m *member) runsVersion(t *testing.T, version string) {
 	})
 }
 
+// amendUntil passes an amendment, and waits until "hopscotchd show" says something.
+func (n *network) amendUntil(shown string, flags ...string) {
+	amendment := save(n.t, append([]string{"amend", "--network", n.file()}, flags...)...)
+	for _, m := range n.all("council") {
+		save(n.t, "approve", "--dir", m.Dir, "--network", n.file(), "--yes", amendment)
+	}
+	eventually(n.t, "the amendment has passed", func() error {
+		return contains(read(n.t, save(n.t, "show", "--network", save(n.t, "fetch", n.link()))), shown)
+	})
+}
+
 func TestARelayGoesBackFromReleasesThatPanicOrHangAndTakesTheMendedOne(t *testing.T) {
 	p := thePublisher(t)
 	n := newNetwork(t)
@@ -157,6 +168,7 @@ func TestAReleaseOfRevision4UpdatesItselfToThisOne(t *testing.T) {
 	n := newNetwork(t)
 	n.env = p.servers()
 	n.start()
+	n.amendUntil("revision 4 or later", "--min-revision", "4") // as in a network that has been upgraded
 	relay, user := n.all("relay")[0], n.newMember("client", "socks")
 	user.program, relay.program = filepath.Join(t.TempDir(), "hopscotch"), filepath.Join(tree, "hopscotch")
 	shell(t, `cp "$1" "$2"; printf '\nhopscotch-link %s end-of-link\n' "$3" >>"$2"`, relay.program, user.program, n.link())
