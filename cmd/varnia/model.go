@@ -24,7 +24,6 @@ func modelFlags(flags *flag.FlagSet) *model.Options {
 	flags.BoolVar(&opt.ShutPorts, "shut-ports", false, "have knock_out only shut ports, so that portals give the relays up")
 	// Off for the same reason (journal 946). Use it before changing the budgets for spent relays. The default caps last 28h.
 	flags.Float64Var(&opt.LongFaults, "long-faults", 0, "have this `share` of asks pay to leave a sound relay")
-	flags.Float64Var(&opt.ShortFaults, "short-faults", 0, "have this `share` more do so, if three people have left it")
 	flags.DurationVar(&opt.Drain, "drain", 0, "have knock_out use up monthly caps instead, each in this long")
 	return opt
 }

@@ -16,11 +16,10 @@ import (
 // What a blindWave takes each step of an ask to last. The client's own tests measure them.
 const (
 	blockEvery  = 200 * time.Millisecond
-	fullRound   = 6 * time.Second         // from a relay's first silence until the ledger has the move
-	shortRound  = 1800 * time.Millisecond // the same, at a launch, if the relay is deserted
-	toAsk       = 600 * time.Millisecond  // from that silence until the council is asked
-	toFirstByte = 700 * time.Millisecond  // from the block that gives a relay
-	unevenness  = 600 * time.Millisecond  // is added to each round, at most
+	fullRound   = 6 * time.Second        // from a relay's first silence until the ledger has the move
+	toAsk       = 600 * time.Millisecond // from that silence until the council is asked
+	toFirstByte = 700 * time.Millisecond // from the block that gives a relay
+	unevenness  = 600 * time.Millisecond // is added to each round, at most
 )
 
 // A blindWave blocks relays at random, the reserve's too, and plays the asks of those who are cut off against the real seating.
@@ -82,19 +81,15 @@ func (w *blindRun) upTo(d time.Duration) time.Duration {
 	return time.Duration(w.random.Int64N(int64(d)))
 }
 
-// try has someone dial their home's relay. Only at a launch does it matter whether that is deserted.
-func (w *blindRun) try(a *asker, launches bool, heldUp time.Duration) {
+// try has someone dial their home's relay.
+func (w *blindRun) try(a *asker, heldUp time.Duration) {
 	home := w.homeOf(a.who)
 	if r, ok := w.relayOf(home); ok && !w.blocked[r.Key] {
 		w.end(a, (time.Duration(w.block-a.began)*blockEvery + toFirstByte).Seconds())
 		return
 	}
 	w.after(toAsk-blockEvery, func() {
-		round := fullRound
-		if launches && w.Deserted(home) {
-			round = shortRound
-		}
-		w.after(round-toAsk-blockEvery+heldUp+w.upTo(unevenness), func() { w.move(a) })
+		w.after(fullRound-toAsk-blockEvery+heldUp+w.upTo(unevenness), func() { w.move(a) })
 	})
 }
 
@@ -116,7 +111,7 @@ func (w *blindRun) offer(a *asker, voucher Key) {
 	}
 	r, _ := w.relayOf(home)
 	a.who, a.group.relays[[2]Key{w.run, r.Key}] = voucher, true
-	w.try(a, false, 0)
+	w.try(a, 0)
 }
 
 func (w *blindRun) end(a *asker, wait float64) {
@@ -155,15 +150,15 @@ func (b blindWave) play(t testing.TB, seed uint64, online, late *outcome) {
 			w.after(fullRound, func() {
 				successor, _ := w.relayOf(w.homeOf(a.who))
 				w.Used(w.homeOf(a.who), successor.Key)
-				w.try(a, false, 0)
+				w.try(a, 0)
 			})
 		case isOnline && w.blocked[r.Key]:
-			w.try(a, false, w.upTo(cmp.Or(b.spread, 1)))
+			w.try(a, w.upTo(cmp.Or(b.spread, 1)))
 		case w.blocked[r.Key] && asked < b.late:
 			asked++
 			w.after(30*time.Second+w.upTo(25*time.Second), func() {
 				a.group, a.began = late, w.block
-				w.try(a, true, 0)
+				w.try(a, 0)
 			})
 		}
 	}
@@ -197,7 +192,7 @@ var (
 func TestHardlyAnyoneIsSentToTwoBlockedRelays(t *testing.T) {
 	seeds := tier.Pick(8, 100)
 	online, late := quarterBlocked.over(t, seeds)
-	if online.percentile(99) > quarterBlocked.longest(fullRound, fullRound) || late.percentile(99) > (blindWave{}).longest(shortRound, fullRound) {
+	if online.percentile(99) > quarterBlocked.longest(fullRound, fullRound) || late.percentile(99) > (blindWave{}).longest(fullRound, fullRound) {
 		t.Error("over one in a hundred waits too long")
 	}
 	plain := quarterBlocked

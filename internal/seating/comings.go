@@ -7,15 +7,11 @@ import (
 )
 
 // Only someone inside the border can tell that a relay is blocked. So the ledger notes who has lately been sent to each
-// relay, for tried.go, and who has paid to leave it. Those who open the app later then need not each outwait a passing fault.
+// relay, for tried.go, and who has paid to leave it.
 // A Sybil can add to either count, but only for a voucher, and only for a relay that it has then been shown.
 
-const (
-	// desertedFor is how long a departure counts.
-	desertedFor = 24 * time.Hour
-	// throng is how many people it takes to try a relay.
-	throng = 4
-)
+// throng is how many people it takes to try a relay.
+const throng = 4
 
 // comings are the times at which the last few people came to a relay and went, oldest first. Zero is never.
 type comings struct {
@@ -34,12 +30,6 @@ func (s *State) note(times []int64) {
 // within reports whether a time is less than d ago.
 func (s *State) within(at int64, d time.Duration) bool {
 	return at != 0 && s.now-at < d.Milliseconds()
-}
-
-// Deserted reports whether three people have paid to leave the relay that is in service in a home, within a day.
-func (s *State) Deserted(id HomeID) bool {
-	h := s.homes.get(id)
-	return h != nil && h.served() && s.within(h.last().left[0], desertedFor)
 }
 
 // thronged reports whether enough people have just been sent to a relay to try it.

@@ -15,45 +15,6 @@ func (n *network) leave(from Key, what Blame) (Key, HomeID) {
 	return who, h
 }
 
-func TestARelayIsDesertedOnceThreeHavePaidToLeaveItWithinADay(t *testing.T) {
-	n := found(t, 100, 5000)
-	n.pass(time.Hour)
-	home := n.oldestHomes(1)[0]
-	people := n.membersOf(home)
-	for i, c := range []struct {
-		after time.Duration
-		blame Blame
-		want  bool
-	}{
-		{0, BlameHome, false}, {0, BlameHome, false}, {0, BlameRelay, false}, {25 * time.Hour, BlameHome, false},
-		{time.Hour, BlameHome, false}, {time.Hour, BlameHome, true},
-	} {
-		n.pass(c.after)
-		n.leave(people[i], c.blame)
-		n = n.from(n.Snapshot())
-		if n.Deserted(home) != c.want {
-			t.Fatalf("after %d moves it is deserted: %v", i+1, !c.want)
-		}
-	}
-	n.kill(home)
-	if !n.Refill(home) || n.Deserted(home) {
-		t.Error("its successor is deserted too, or there is none")
-	}
-}
-
-func TestLeavingOneRelayAgainAndAgainCountsOnce(t *testing.T) {
-	n := found(t, 100, 5000)
-	n.pass(time.Hour)
-	home := n.oldestHomes(1)[0]
-	who := n.membersOf(home)[0]
-	for range 3 {
-		n.leave(who, BlameHome)
-	}
-	if n.Deserted(home) {
-		t.Error("one identity has marked the relay")
-	}
-}
-
 func isThronged(s *State, id HomeID) bool {
 	h := s.homes.get(id)
 	return h != nil && s.thronged(h.last())

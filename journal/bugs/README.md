@@ -697,3 +697,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3461](3461-starved-phones-drain-late.md) Starved phones miss their trial's time for a relay (open).
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
 - [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
+- [4412](4412-a-short-fault-at-a-launch.md) A fault of 2 s at a launch cost a voucher, once three people had left the relay.

@@ -130,7 +130,6 @@ func (t *standingTally) standing() (s Standing) {
 		}
 	}
 	s.Left = t.enoughSay(func(a memberStanding) bool { return a.Left })
-	s.Deserted = t.enoughSay(func(a memberStanding) bool { return a.Deserted && a.Relay == s.Relay })
 	return s
 }
 

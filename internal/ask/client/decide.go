@@ -35,7 +35,6 @@ type Evidence struct {
 	Blamed   bool      // an earlier verdict found it blocked, and the client has been waiting to pay
 	HeldUp   time.Time // when a move last failed, or a puzzle ended
 	Indirect bool      // dials wait for a resolver or a gateway before they leave
-	Resumed  bool      // since the launch the client has slept, been paused or changed network
 	Thinned  bool      // the last visit was on a line that passes few datagrams, and this one is too young for a connection to serve there
 	Proof    Proof     // of the last verdict
 }

@@ -116,7 +116,6 @@ func (m *Machine) gather() Evidence {
 		Trickles: m.trickle.proven(m.step.Time) && relay.Connected,
 		Blamed:   q.leaving != nil && *q.leaving == message.ForBlock,
 		Indirect: m.resolves || relay.Punched,
-		Resumed:  m.resumed,
 		Thinned:  m.unserved.Thinned && !m.step.Past(m.thinUntil),
 	}
 }

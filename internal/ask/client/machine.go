@@ -43,7 +43,6 @@ type Machine struct {
 	delivered uint64    // likewise
 	resolves  bool      // dials on this network wait for its resolver
 	filtered  bool      // see noteFiltering
-	resumed   bool      // see Evidence
 	thinUntil time.Time // see Evidence.Thinned
 
 	look, move machine.Task
@@ -212,7 +211,7 @@ func (m *Machine) thinned(e machine.Thinned) {
 
 func (m *Machine) forgetLine() {
 	m.endInquiry()
-	m.controls, m.look, m.resumed = controls{}, machine.Task{ID: m.look.ID}, true
+	m.controls, m.look = controls{}, machine.Task{ID: m.look.ID}
 }
 
 // tunnelChanged forgets the failures that the connection's traffic has disproved.

@@ -22,11 +22,7 @@ func (e Evidence) passedBy() time.Time {
 	if r := e.Relay; r.Punched && r.Introduced.Sub(r.Dialled) > callTrips*e.Line.RTT { // No fact tells of a stall before the portal's run.
 		began = machine.Latest(began, machine.Earliest(e.runBegan(), r.Introduced).Add(e.roundTrip()))
 	}
-	began = machine.Latest(began, e.Excused)
-	if e.outwaitedByOthers() {
-		return began
-	}
-	return e.Line.workedFor(timing.Settle, began)
+	return e.Line.workedFor(timing.Settle, machine.Latest(began, e.Excused))
 }
 
 // portalExplainsUntil returns how long a busy portal could have been the whole fault. It can stall a connection,
@@ -42,13 +38,6 @@ func (e Evidence) portalExplainsUntil() time.Time {
 		return machine.Earliest(until, e.Relay.Dialled.Add(e.roundTrip()))
 	}
 	return until
-}
-
-// outwaitedByOthers reports whether those who left the relay have given its fault the time to pass. That holds only
-// at a launch, and on a line and at a portal that have shown no fault. Journal 2501 has what it costs.
-func (e Evidence) outwaitedByOthers() bool {
-	atLaunch, otherFault := e.Relay.Unmet && !e.Resumed, len(e.Line.lapses) > 0 || e.Excused.After(e.Word.First)
-	return e.Word.Deserted && atLaunch && e.silent() && !otherFault
 }
 
 // outlasted says what is lacking to show that the relay has failed since then.

@@ -27,7 +27,6 @@ func TestAPassingFaultAtANewRelayCostsNothing(t *testing.T) {
 	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.TLS, kinds.UDP, kinds.Punched} {
 		for seed := range uint64(seeds() / 10) {
 			w, r := secondRound(t, seed, carrier)
-			r.deserted = seed%2 == 0 // That counts only at a launch.
 			lasts := pick(w, timing.Settle, w.upTo(timing.Settle))
 			w.after(lasts, func() { w.set(r, works) })
 			w.run(20 * time.Second)

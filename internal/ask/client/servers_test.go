@@ -83,7 +83,6 @@ type relay struct {
 	cuts        int                // connections that stalled after delivering something
 
 	// These are at the council.
-	deserted bool
 	facts    []fact.Claim // the newest last
 	factAt   time.Time
 	passedOn time.Time
@@ -400,7 +399,6 @@ func (w *world) standing() *message.Standing {
 	if r == nil {
 		return s
 	}
-	s.Deserted = r.deserted
 	if w.entry(r) == liveness.Registered {
 		s.Record = r.Key[:]
 	}

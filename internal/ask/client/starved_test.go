@@ -49,7 +49,7 @@ func TestARelayThatSaysItDropsPacketsCostsNoVoucher(t *testing.T) {
 	paid := func(says bool) (paid int) {
 		for seed := range uint64(seeds() / 2) {
 			w, r := online(seed, []kinds.Kind{kinds.TCP, kinds.TLS, kinds.UDP}[seed%3])
-			w.portLoss, r.deserted = pick(w, 0, 0.5), w.random.IntN(2) == 0
+			w.portLoss = pick(w, 0, 0.5)
 			if w.random.IntN(2) == 0 {
 				w.every(timing.AskEvery, func() { w.watch(r) })
 			}
@@ -83,7 +83,7 @@ func TestDialsThatHaveNotLeftAreNoEvidence(t *testing.T) {
 		w.every(timing.AskEvery, func() { w.watch(r) })
 		w.run(2 * timing.AskEvery)
 		stuck := timing.Settle + w.upTo(40*time.Second)
-		r.deserted, r.further = w.random.IntN(2) == 0, w.upTo(200*time.Millisecond)
+		r.further = w.upTo(200 * time.Millisecond)
 		w.dialsWake = w.now.Add(stuck)
 		w.set(r, pick(w, works, works, blocked))
 		w.launch()

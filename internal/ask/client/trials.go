@@ -52,9 +52,7 @@ func (e Evidence) tally() tally {
 	t := tally{passed: e.passedBy(), wait: e.roundTrip() + e.roundTrip()/16}
 	if e.Relay.OverUDP || slices.ContainsFunc(e.Relay.Attempts, func(a paths.Attempt) bool { return a.How == paths.Unproven }) {
 		t.wait = e.dialTime() // No kernel answers for it, and it may be busy.
-		if !e.outwaitedByOthers() {
-			t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-t.wait))
-		}
+		t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-t.wait))
 	}
 	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Now.Time.Add(-timing.EvidenceLife))
 	trials := slices.DeleteFunc(slices.Clone(e.Line.Trials), func(k Trial) bool { return k.Sent.Before(from) })

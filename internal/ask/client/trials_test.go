@@ -111,43 +111,35 @@ func launchOffline(then func(*world)) func(*world) {
 	}
 }
 
-func TestOnlyALaunchBorrowsTheWaitOfThoseWhoLeft(t *testing.T) {
-	for name, c := range map[string]struct {
-		before   func(*world)
-		deserted bool
-		hurries  bool
-	}{
-		"a launch":                   {(*world).launch, true, true},
-		"control: too few have left": {(*world).launch, false, false},
-		"the relay has answered":     {func(*world) {}, true, false},
-		"a wake":                     {func(w *world) { w.command(t, "sleep", nil); w.command(t, "wake", nil) }, true, false},
-		"a launch on a line that is down": {func(w *world) {
+func TestEveryoneGivesAFaultItsTimeToPass(t *testing.T) {
+	for name, before := range map[string]func(*world){
+		"a launch":               (*world).launch,
+		"the relay has answered": func(*world) {},
+		"a wake":                 func(w *world) { w.command(t, "sleep", nil); w.command(t, "wake", nil) },
+		"a launch on a line that is down": func(w *world) {
 			w.offline = true
 			w.launch()
 			w.run(2 * time.Second)
 			w.offline = false
-		}, true, false},
-		"a launch with no network, and then a network": {launchOffline(func(w *world) { w.command(t, "changed", nil) }), true, false},
-		"a launch with no network, and then a wake":    {launchOffline(func(w *world) { w.command(t, "sleep", nil); w.command(t, "wake", nil) }), true, false},
-		"a launch with no network, and then a pause":   {launchOffline(func(w *world) { w.pausedUntil = w.now.Add(time.Minute); w.run(time.Minute) }), true, false},
+		},
+		"a launch with no network, and then a network": launchOffline(func(w *world) { w.command(t, "changed", nil) }),
+		"a launch with no network, and then a wake":    launchOffline(func(w *world) { w.command(t, "sleep", nil); w.command(t, "wake", nil) }),
+		"a launch with no network, and then a pause":   launchOffline(func(w *world) { w.pausedUntil = w.now.Add(time.Minute); w.run(time.Minute) }),
 	} {
 		for _, carrier := range []kinds.Kind{kinds.TCP, kinds.UDP} {
 			w, r := online(1, carrier)
-			r.deserted = c.deserted
 			w.set(r, blocked)
-			c.before(w)
-			limit := map[bool]time.Duration{true: 3 * time.Second, false: timing.Settle}[c.hurries]
-			if w.within(limit, func() bool { return w.offered }) != c.hurries {
-				t.Errorf("%s, %v: it should ask to move within %v: %v\n%s", name, carrier, limit, c.hurries, strings.Join(w.log, "\n"))
+			before(w)
+			if w.within(timing.Settle, func() bool { return w.offered }) {
+				t.Errorf("%s, %v: it asked to move too soon\n%s", name, carrier, strings.Join(w.log, "\n"))
 			}
 		}
 	}
 }
 
-// These are the promises about the line and the relay, which borrowing the wait must not weaken, and which a call through a gateway might.
-func TestNobodyPaysByMistakeInADesertedHomeOrBehindNAT(t *testing.T) {
+// These are the promises about the line and the relay, which a call through a gateway might weaken.
+func TestNobodyPaysByMistakeBehindNAT(t *testing.T) {
 	tier.Slow(t)
-	deserted := func(_ *world, r *relay) { r.deserted = true }
 	behindNAT := func(w *world, r *relay) {
 		r.Contact.Carrier = uint8(kinds.Punched)
 		w.saved.Relays[0] = r.Relay
@@ -156,10 +148,6 @@ func TestNobodyPaysByMistakeInADesertedHomeOrBehindNAT(t *testing.T) {
 		home, promise string
 		set           func(*world, *relay)
 	}{
-		{"deserted", "nobody pays while their relay works", deserted},
-		{"deserted", "nobody pays for a relay's own fault", deserted},
-		{"deserted", "nor for a blip that its portal does not see", deserted},
-		{"deserted", "a bad line costs no voucher and no relay", deserted},
 		{"behind NAT", "nobody pays for a relay's own fault", behindNAT},
 		{"behind NAT", "nor for a passing fault of one path", behindNAT},
 		{"behind NAT", "nor for one that follows other faults", behindNAT},

@@ -34,7 +34,6 @@ func TestWhatIsNews(t *testing.T) {
 		"a successor is due":               {whole: message.Standing{Prospect: message.Due}, want: true},
 		"a successor is yet to register":   {whole: message.Standing{Relay: successor, Fact: said(fact.Serving, 1)}},
 		"a successor has registered":       {whole: message.Standing{Relay: successor, Record: registration}, want: true},
-		"others have paid to leave":        {whole: message.Standing{Relay: relay, Deserted: true}, want: true},
 		"the identity has been moved from": {whole: message.Standing{Relay: relay, Left: true}, want: true},
 	} {
 		q := &message.Question{Have: relay, Need: now, Hold: &message.Hold{Known: message.Summary{Relay: relay}, Serving: !c.doubts}}

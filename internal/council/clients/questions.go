@@ -148,7 +148,7 @@ func (s *sitting) look(home uint64) *sight {
 	var needsRefill bool
 	s.View(func(st *state.State) {
 		h := moves.OfHome(st.Seating(), id)
-		v.whole = message.Standing{Prospect: h.Prospect, Relay: h.Relay, Deserted: h.Deserted}
+		v.whole = message.Standing{Prospect: h.Prospect, Relay: h.Relay}
 		v.portal, v.carrier, needsRefill = h.Portal, h.Carrier&^seating.IPv6, st.Seating().NeedsRefill(id)
 	})
 	if v.whole.Prospect == message.Seated && v.carrier == reach.Punched && s.portals.STUNIsDown() {

@@ -20,7 +20,6 @@ type Home struct {
 	Relay    record.Key      // in service; zero if there is none
 	Portal   record.Key      // that relay's
 	Carrier  seating.Carrier // and likewise
-	Deserted bool            // see seating.State.Deserted
 }
 
 var prospects = [...]message.Prospect{
@@ -36,7 +35,7 @@ func Of(s *seating.State, identity record.Key) Home {
 // OfHome returns how a home stands.
 func OfHome(s *seating.State, id seating.HomeID) Home {
 	prospect, serving := s.Prospect(id)
-	return Home{prospects[prospect], serving.Key, serving.Portal, serving.Carrier, s.Deserted(id)}
+	return Home{prospects[prospect], serving.Key, serving.Portal, serving.Carrier}
 }
 
 // A Verdict is what becomes of a move.

@@ -119,9 +119,7 @@ type Standing struct {
 	// Fact is the newest that the member has of Relay, if any.
 	Fact *fact.Signed
 	// Left says that a move from this identity has been spent. Its home is described all the same.
-	Left bool
-	// Deserted says that three people have paid to leave Relay within a day.
-	Deserted bool
+	Left     bool
 	Prospect Prospect
 	Relay    record.Key // the one in service; zero if there is none
 	Record   []byte     // its registration for the present epoch, unless the client has it or the member does not
@@ -135,7 +133,6 @@ func (s *Standing) Code(c *wire.Codec) {
 // codeCommon codes the end of a standing, which is usually the same from every member.
 func (s *Standing) codeCommon(c *wire.Codec) {
 	c.Bool(&s.Left)
-	c.Bool(&s.Deserted)
 	wire.Enum(c, &s.Prospect, NoSTUN)
 	s.Relay.Code(c)
 	c.Bytes(&s.Record, record.MaxRegistration)
@@ -143,19 +140,18 @@ func (s *Standing) codeCommon(c *wire.Codec) {
 
 // A Summary is as much of a Standing as comes from the ledger.
 type Summary struct {
-	Left, Deserted bool
-	Prospect       Prospect
-	Relay          record.Key
+	Left     bool
+	Prospect Prospect
+	Relay    record.Key
 }
 
 // Summary returns that of s.
 func (s *Standing) Summary() Summary {
-	return Summary{s.Left, s.Deserted, s.Prospect, s.Relay}
+	return Summary{s.Left, s.Prospect, s.Relay}
 }
 
 func (s *Summary) Code(c *wire.Codec) {
 	c.Bool(&s.Left)
-	c.Bool(&s.Deserted)
 	wire.Enum(c, &s.Prospect, NoSTUN)
 	s.Relay.Code(c)
 }

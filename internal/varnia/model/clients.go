@@ -140,7 +140,7 @@ func (w *world) ask(i int, g *group) {
 		return
 	}
 	r := w.passes(c, w.reach(c.home))
-	if r != 0 && w.mistakes(c.home) {
+	if r != 0 && w.mistakes() {
 		c.asking = true
 		w.meter.mistaken++
 		w.move(w.meter.begin(&ask{client: i, group: g, start: w.now}))
@@ -164,9 +164,9 @@ func (w *world) ask(i int, g *group) {
 }
 
 // mistakes draws whether someone pays to leave a home whose relay works.
-func (w *world) mistakes(id homeID) bool {
-	c, shipped := w.dealer.(council)
-	return shipped && (w.chance(w.longFaults) || w.chance(w.shortFaults) && c.state.Deserted(c.ids[id]))
+func (w *world) mistakes() bool {
+	_, shipped := w.dealer.(council)
+	return shipped && w.chance(w.longFaults)
 }
 
 // reach returns a relay of the home that works at this moment, or 0.

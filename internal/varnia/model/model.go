@@ -34,9 +34,8 @@ type Options struct {
 	ShutPorts bool
 	// Drain, if not zero, has the censor use up relays' monthly caps in place of knocking them out. Each takes this long.
 	Drain time.Duration
-	// Of asks whose relay works, the share that meet a fault on their own path. A long one always
-	// costs a voucher, and a short one does if the relay is deserted.
-	LongFaults, ShortFaults float64
+	// Of asks whose relay works, the share that meet a fault on their own path which is long enough to cost a voucher.
+	LongFaults float64
 	// Tune may change the shipped settings, to explore others.
 	Tune func(*seating.Settings) error
 	// Progress is told what share of the run is done, some hundreds of times.
@@ -53,9 +52,9 @@ type world struct {
 	rests  *rand.Rand // apart, so that a change to when phones work leaves a seed its relays and its censor
 	dealer dealer
 
-	shutPorts               bool
-	drainTime               time.Duration
-	longFaults, shortFaults float64
+	shutPorts  bool
+	drainTime  time.Duration
+	longFaults float64
 
 	relays  []relay
 	live    []relayID // relays that have not left for good
@@ -126,7 +125,7 @@ func newWorld(sc *scenario.Scenario, opt Options) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &world{shutPorts: opt.ShutPorts, drainTime: opt.Drain, longFaults: opt.LongFaults, shortFaults: opt.ShortFaults, sc: sc, params: params, set: set, picked: make([][]int, len(sc.Events))}
+	w := &world{shutPorts: opt.ShutPorts, drainTime: opt.Drain, longFaults: opt.LongFaults, sc: sc, params: params, set: set, picked: make([][]int, len(sc.Events))}
 	w.rng = rand.New(rand.NewPCG(uint64(sc.Seed), 0))
 	w.rests = rand.New(rand.NewPCG(uint64(sc.Seed), 1))
 	w.homes = make([]home, 1)

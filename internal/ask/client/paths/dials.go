@@ -18,7 +18,7 @@ type relay struct {
 	saved.Relay
 	tries
 	history
-	unmet     bool // see Record
+	unmet     bool // it was in the wallet at launch, and has answered no dial since
 	plainNext bool // the next dial takes the plain way
 }
 

@@ -106,7 +106,6 @@ type Record struct {
 	Lag        time.Duration // how much later than its receipts the datagrams of a relay behind NAT have come
 	Saved      saved.Relay
 	Connected  bool // its last connection is still open
-	Unmet      bool // it was in the wallet at launch, and has answered no dial since
 	OverUDP    bool
 	Punched    bool // it is behind NAT
 	Frozen     bool
@@ -121,7 +120,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	}
 	attempts := append(make([]Attempt, 0, len(r.failed)+len(r.open)), r.failed...)
 	rec := Record{Attempts: attempts, Saved: r.Relay, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
-	rec.Unmet, rec.Punched, rec.Introduced, rec.Lag = r.unmet, r.punched(), r.introduced, r.lag
+	rec.Punched, rec.Introduced, rec.Lag = r.punched(), r.introduced, r.lag
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
