@@ -113,14 +113,14 @@ func (c *client) askBy(id *identity, b *sealedBatch) (standing, event) {
 		if r.bool() {
 			a.Run = c.fact(r)
 		}
-		left, prospect, relay := r.bool(), r.u8(), r.take(32)
+		left, unused, prospect, relay := r.bool(), r.bool(), r.u8(), r.take(32)
 		if raw := r.blob(4096); len(raw) > 0 {
 			a.Regs = c.keep([][]byte{raw})
 		}
 		if said := string(cat(u8(prospect), relay)); prospect > noSTUN || r.bad {
 			a.Status, a.Reason, a.Run = -2, "bad Standing", nil
 		} else if tally[said]++; tally[said] > len(c.members)-c.quorum {
-			s.prospect, s.relay, s.summary = prospect, relay, cat(boolean(left), u8(prospect), relay)
+			s.prospect, s.relay, s.summary = prospect, relay, cat(boolean(left), boolean(unused), u8(prospect), relay)
 		}
 	}
 	for _, a := range ev.Answers {

@@ -6,7 +6,7 @@
 
 **Cause.** [2501](../2501-late-arrivals.md) spared such people the 5 s that a fault gets to pass. It traded vouchers for time, though the lifeline already carried those seconds.
 
-**Fix.** The exception is deleted, with all that fed it: `deserted` in a member's answer, the ledger's query, and the model's short faults. That changes the layout of a `Summary`, in revision 5.
+**Fix.** The exception is deleted, with all that fed it: `deserted` in a member's answer, the ledger's query, and the model's short faults. Its byte stays on the wire as a zero, so clients of revision 4 go on working, and lose the exception too.
 
 **Cost.** Someone who opens the app after others have left a blocked relay has a new one after about 6.7 s, and not 2.4, by 2501's figures. Their traffic is on the lifeline as soon as before.
 

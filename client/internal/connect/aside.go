@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"slices"
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
@@ -12,11 +13,11 @@ import (
 const asideFor = time.Minute
 
 // setAside keeps such a voucher, but has the client offer or earn another. The lock must be held.
-//
-// Another would fare no better than one that the council has just signed, and in a full wallet it would push one out.
 func (c *Client) setAside(s wallet.Spare) {
+	// Another would fare no better than one that the council has just signed, and the wallet must not fill with them.
 	others, _ := c.sparesToOffer()
-	if c.aside[s.Seed] || s.Seed == c.earned || len(others) <= 1 && len(c.wallet.Spares) == wallet.MaxSpares {
+	valid, _ := c.validSpares()
+	if c.aside[s.Seed] || s.Seed == c.earned || len(others) <= 1 && len(valid) >= wallet.UsualSpares {
 		return
 	}
 	c.aside[s.Seed] = true
@@ -30,15 +31,33 @@ func (c *Client) setAside(s wallet.Spare) {
 	})
 }
 
-// sparesToOffer is validSpares without those that are set aside. For want of any, it has those that have only lately lapsed.
+// refused drops a voucher that the council has called worthless. Those that lapsed no later
+// have probably expired, so they are set aside, and the person's puzzle does not wait for each to be refused.
+func (c *Client) refused(s wallet.Spare) {
+	c.dropSpare(s)
+	c.noteRefusal(s)
+	for _, other := range c.lapsedSpares() {
+		if other.Voucher.Epoch <= s.Voucher.Epoch && !c.validIn(c.earliestEpoch(), s.Voucher) {
+			c.setAside(other)
+		}
+	}
+}
+
+// sparesToOffer is validSpares, and then each lapsed one that has more effort than all before it. It leaves out those that are set aside.
 func (c *Client) sparesToOffer() (spares []wallet.Spare, efforts []int) {
 	valid, room := c.validSpares()
-	if len(valid) == 0 {
-		valid, room = c.sparesValidIn(c.beforeOutage(c.earliestEpoch()))
-	}
 	spares, efforts = valid[:0], room[:0] // Each step of the machine comes here.
 	for _, s := range valid {
 		if !c.aside[s.Seed] {
+			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))
+		}
+	}
+	if len(valid) == len(c.wallet.Spares) {
+		return spares, efforts
+	}
+	for _, s := range c.lapsedSpares() {
+		better := len(efforts) == 0 || c.effortOf(s) > slices.Max(efforts) || s.Voucher.Key == c.wallet.Offered
+		if better && !c.aside[s.Seed] {
 			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))
 		}
 	}

@@ -30,7 +30,7 @@ var errEraUnconfirmed = errors.New("the council does not answer, so the invitati
 // keepGiven is how long the last invitation can be shown again. Whoever takes the device meanwhile has it too.
 const keepGiven = 24 * time.Hour
 
-// Invite takes a voucher of at least some effort out of the wallet, and returns it as an
+// Invite takes a voucher of some effort out of the wallet, and returns it as an
 // invitation. If this run has earned none, the client connects and solves a puzzle first.
 // If it returns an error, the voucher is still the client's.
 func (c *Client) Invite(ctx context.Context, effort int) (record.Invitation, error) {
@@ -142,8 +142,8 @@ func (c *Client) resumes(p *wallet.Puzzle) bool {
 	return p.Seed == c.drawn || c.invitationEffort == 0 || c.userIsWaiting()
 }
 
-// spareToGive returns the cheapest voucher that has the effort, is certainly unspent, and has a quarter
-// of its life left for the friend, or nil. It prefers the newest, which will last the longest. The lock must be held.
+// spareToGive returns a voucher of that effort's rung which is certainly unspent, and has a quarter of its life left for the friend, or nil.
+// It prefers the newest, which will last the longest, and passes over the one that a move may be about to need. The lock must be held.
 //
 // Only this run's are certain. The wallet may be a copy, or older than an offer that could not be saved,
 // and the council does not know of an invitation or an offer that has yet to reach it.
@@ -151,10 +151,15 @@ func (c *Client) spareToGive(effort int) (best *wallet.Spare) {
 	if c.servers == nil {
 		return nil
 	}
+	var needed record.Seed
+	if own := c.spare(); own != nil && !c.view.Sound && !c.view.Dormant && !c.wallet.Private {
+		needed = own.Seed
+	}
 	spares, efforts := c.validSpares()
 	used := c.earliestEpoch() + c.servers.Network().Params().VoucherLife/4
 	for i, s := range spares {
-		if c.unspent[s.Seed] && c.validIn(used, s.Voucher) && efforts[i] >= effort && (best == nil || efforts[i] <= c.effortOf(*best)) {
+		free := c.unspent[s.Seed] && s.Seed != needed
+		if free && c.validIn(used, s.Voucher) && ladder.Effort(ladder.Rung(efforts[i])) == effort && efforts[i] >= effort {
 			best = &spares[i]
 		}
 	}
@@ -174,11 +179,12 @@ func (c *Client) acceptInvitation(i *record.Invitation) (settled bool) {
 	c.update(func() {
 		switch w := c.wallet; {
 		case w.Took(i.Voucher.Key) && (w.Identity != nil || len(w.Spares) > 0):
-		case !c.validIn(c.beforeOutage(c.earliestEpoch()), i.Voucher):
+		case !i.Voucher.In(c.servers.Network().Roster()):
 			c.status.Invitation = InvitationInvalid
 		default:
 			c.unsaved = &wallet.Spare{Seed: record.NewSeed(), Voucher: i.Voucher, Given: &i.Seed}
-			w.AddInvitation(*c.unsaved)
+			w.NoteInvitation(i.Voucher.Key)
+			c.addSpare(*c.unsaved)
 		}
 	})
 	err := c.saveOrFail()
@@ -215,7 +221,7 @@ func (c *Client) keepClaiming() {
 		if !c.view.Sound || !slices.ContainsFunc(c.wallet.Spares, unclaimed) {
 			return false
 		}
-		spares, _ := c.validSpares()
+		spares, _ := c.sparesValidIn(0) // The council judges their age.
 		i := slices.IndexFunc(spares, unclaimed)
 		if i >= 0 {
 			spare = spares[i]
@@ -234,8 +240,7 @@ func (c *Client) keepClaiming() {
 				spares[i].Claimed, c.wallet.Spares = true, spares
 			}
 			if f != nil {
-				c.dropSpare(spare)
-				c.noteRefusal(spare)
+				c.refused(spare)
 			}
 		})
 		c.save()

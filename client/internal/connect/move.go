@@ -80,8 +80,7 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 			c.moved(*req.Offer, answer)
 			return
 		case f.Refused:
-			c.dropSpare(*req.Offer)
-			c.noteRefusal(*req.Offer)
+			c.refused(*req.Offer)
 			c.wg.Go(c.save)
 			f.RetryAfter = 0
 		case f.Unknown || errors.Is(err, discover.ErrRefused):

@@ -38,8 +38,8 @@ var errNotWanted = errors.New("the puzzle is no longer wanted")
 // errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
 var errTooOld = errors.New("this version of Hopscotch is too old to be given a relay: please update it")
 
-// validIn reports whether a voucher may still be valid in an epoch. Others are skipped,
-// but stay in the wallet until the council confirms it, in case the client's clock is wrong.
+// validIn reports whether a voucher is within its dates in an epoch. One that has lapsed stays in the wallet until
+// the council refuses it, since the council counts no outage towards its age, and the client's clock may be wrong.
 func (c *Client) validIn(epoch uint32, v record.Voucher) bool {
 	roster := c.servers.Network().Roster()
 	return !v.Expired(roster.Params, epoch) && v.In(roster)
@@ -50,19 +50,13 @@ func (c *Client) earliestEpoch() uint32 {
 	return c.servers.Network().Params().EpochAt(c.clock.Span().Earliest)
 }
 
-// beforeOutage returns an epoch less the longest outage that the council believes unaided. It does
-// not count one towards a voucher's age, so it may still take those that were valid then.
-func (c *Client) beforeOutage(epoch uint32) uint32 {
-	return epoch - min(epoch, c.servers.Network().Params().Ahead)
-}
-
 // effortOf returns a voucher's effort, as a multiple of the least.
 func (c *Client) effortOf(s wallet.Spare) int {
 	return int(s.Voucher.Effort / c.servers.Network().Params().ClientEffort)
 }
 
 // validSpares returns the vouchers that may still be valid. It is called with the lock
-// held, and so are spare, dropSpare, userIsWaiting and wantedEffort.
+// held, and so are the methods from here to wantedEffort.
 func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 	return c.sparesValidIn(c.earliestEpoch())
 }
@@ -91,6 +85,25 @@ func (c *Client) spare() *wallet.Spare {
 		return &spares[o]
 	}
 	return &spares[i]
+}
+
+// addSpare also drops those that a restore has voided. Beyond wallet.UsualSpares the oldest that has lapsed makes room.
+func (c *Client) addSpare(s wallet.Spare) {
+	w, roster := c.wallet, c.servers.Network().Roster()
+	w.Spares = slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !s.Voucher.In(roster) })
+	if lapsed := c.lapsedSpares(); len(w.Spares) >= wallet.UsualSpares && len(lapsed) > 0 && lapsed[len(lapsed)-1].Voucher.Key != w.Offered {
+		c.dropSpare(lapsed[len(lapsed)-1])
+	}
+	w.AddSpare(s)
+}
+
+// lapsedSpares returns those that are past their dates, the newest first.
+func (c *Client) lapsedSpares() []wallet.Spare {
+	spares, _ := c.sparesValidIn(0)
+	epoch := c.earliestEpoch()
+	spares = slices.DeleteFunc(spares, func(s wallet.Spare) bool { return c.validIn(epoch, s.Voucher) })
+	slices.SortStableFunc(spares, func(a, b wallet.Spare) int { return cmp.Compare(b.Voucher.Epoch, a.Voucher.Epoch) })
+	return spares
 }
 
 func (c *Client) dropSpare(spent wallet.Spare) {
@@ -242,11 +255,7 @@ func (c *Client) getVoucher(ctx context.Context, effort int, waiting bool) error
 		w := c.wallet
 		switch {
 		case err == nil:
-			// The council signs vouchers for a few epochs ahead at most. So the new one gives an epoch
-			// that has begun, whatever the client's clock says, and spares that expired by then can go.
-			begun := c.beforeOutage(p.Voucher.Epoch - min(p.Voucher.Epoch, network.Params().Ahead+1))
-			w.Spares = slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) })
-			w.AddSpare(p.Spare)
+			c.addSpare(p.Spare)
 			c.earned = p.Seed
 			if p.Seed == c.drawn { // An earlier run that could not save may have finished and spent any other.
 				c.unspent[p.Seed] = true

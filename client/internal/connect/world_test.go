@@ -89,13 +89,16 @@ type relay struct {
 	watched time.Time // since when
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T, changes ...func(*record.Params)) *world {
 	w := &world{
 		t: t, host: memnet.New(100 * time.Microsecond).Host(worldIP), servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{}, owners: map[record.Key]record.Key{},
 		records: map[uint64][][]byte{}, relays: map[uint64][]*relay{}, blocked: map[string]bool{},
 	}
 	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
 	roster.Params.PuzzleKiB, roster.Params.ClientEffort, roster.Gateways = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, nil
+	for _, change := range changes {
+		change(&roster.Params)
+	}
 	for n := range 2 {
 		server := w.serveTLS(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)

@@ -15,7 +15,8 @@ func TestAWalletOfFormat1OpensWhole(t *testing.T) {
 	want := example()
 	want.Unserved, want.Failures = wallet.Unserved{}, want.Failures.Left(2, false, time.UnixMilli(1_800_000_000_000))
 	want.Spares = []wallet.Spare{{Seed: record.Seed{1}}}
-	want.AddInvitation(wallet.Spare{Seed: record.Seed{2}, Voucher: record.Voucher{Key: record.Key{3}}, Given: &record.Seed{4}})
+	want.NoteInvitation(record.Key{3})
+	want.AddSpare(wallet.Spare{Seed: record.Seed{2}, Voucher: record.Voucher{Key: record.Key{3}}, Given: &record.Seed{4}})
 	want.InvitedBefore, want.Friend = []record.Key{{5}}, wallet.Shelved{Of: record.Hash{6}, Paths: want.Paths}
 
 	old, _ := os.ReadFile("testdata/format-1")

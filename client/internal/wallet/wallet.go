@@ -22,8 +22,14 @@ import (
 	"example.com/hopscotch/internal/schedule"
 )
 
-// MaxSpares bounds the vouchers that accumulate while a client solves ever harder puzzles.
-const MaxSpares = 16
+const (
+	// UsualSpares is how many vouchers a wallet holds before those that have lapsed make room for new ones.
+	UsualSpares = 16
+	// MaxSpares bounds them all. Only a flood of invitations could reach it.
+	MaxSpares = 1024
+	// maxInvited is how many earlier invitations are remembered.
+	maxInvited = 16
+)
 
 // These parts of a wallet belong to the client's state machines.
 type (
@@ -151,14 +157,13 @@ func (w *Wallet) AddSpare(s Spare) {
 	w.Spares = spares[max(len(spares)-MaxSpares, 0):]
 }
 
-// AddInvitation adds a voucher that came in an invitation, and remembers it even once it is spent.
-func (w *Wallet) AddInvitation(s Spare) {
+// NoteInvitation remembers the voucher of an invitation, even once it is spent.
+func (w *Wallet) NoteInvitation(voucher record.Key) {
 	if w.Invited != (record.Key{}) {
 		before := append(slices.Clone(w.InvitedBefore), w.Invited)
-		w.InvitedBefore = before[max(len(before)-MaxSpares, 0):]
+		w.InvitedBefore = before[max(len(before)-maxInvited, 0):]
 	}
-	w.Invited = s.Voucher.Key
-	w.AddSpare(s)
+	w.Invited = voucher
 }
 
 // Took reports whether a voucher is a spare, or came in one of the latest invitations.
@@ -206,7 +211,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 		w.Friend.Code(c)
 	}
 	if c.More() {
-		wire.List(c, &w.InvitedBefore, MaxSpares)
+		wire.List(c, &w.InvitedBefore, maxInvited)
 	}
 	if !c.Before(2) {
 		w.Offered.Code(c)
@@ -227,7 +232,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 		c.Bool(&w.Own.Newcomer)
 	}
 	if !c.Before(2) && c.More() {
-		wire.List(c, &w.Armed, MaxSpares)
+		wire.List(c, &w.Armed, UsualSpares)
 		c.U32(&w.HashMicros)
 	}
 	if !c.Before(2) && c.More() {

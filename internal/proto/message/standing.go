@@ -133,6 +133,7 @@ func (s *Standing) Code(c *wire.Codec) {
 // codeCommon codes the end of a standing, which is usually the same from every member.
 func (s *Standing) codeCommon(c *wire.Codec) {
 	c.Bool(&s.Left)
+	c.Bool(new(bool)) // unused
 	wire.Enum(c, &s.Prospect, NoSTUN)
 	s.Relay.Code(c)
 	c.Bytes(&s.Record, record.MaxRegistration)
@@ -152,6 +153,7 @@ func (s *Standing) Summary() Summary {
 
 func (s *Summary) Code(c *wire.Codec) {
 	c.Bool(&s.Left)
+	c.Bool(new(bool)) // unused
 	wire.Enum(c, &s.Prospect, NoSTUN)
 	s.Relay.Code(c)
 }
