@@ -39,6 +39,9 @@ type Config struct {
 	// user runs Hopscotch, and may be the censor's. So set it only if they have agreed to that: see Status.OfferDNS.
 	// It should have PreferGo, since some systems' resolvers alter binary records.
 	OverDNS *net.Resolver
+	// WithoutTLS lets the client dial a relay without TLS, if TLS to it gets nowhere. A border that watches can then tell that the user
+	// runs Hopscotch, and that the address is a relay, which others share. So set it only if they have agreed: see Status.OfferWithoutTLS.
+	WithoutTLS bool
 
 	// OnStatus, if not nil, is called for each change, in order. It must not block.
 	OnStatus func(Status)
@@ -55,7 +58,7 @@ type Config struct {
 	// DialsDirectly says that Dial uses no proxy, and finds names as LookupIP does. When a front fails at
 	// one address, the Client then looks up its others. Leave it unset if your line's resolver must not see fronts' names.
 	DialsDirectly bool
-	// DialsByProxy says that Dial uses one. Its success is then not taken to show that the line works.
+	// DialsByProxy says that Dial uses one. Its success is then not taken to show that a relay's address answers.
 	DialsByProxy bool
 	// OnlyIPv4, if set, reports whether Dial now cannot reach IPv6. The Client then buys
 	// no relay that needs it. It must not block. Without Dial, the system's routes tell.
@@ -153,7 +156,7 @@ func (cfg Config) parse() (connect.Config, error) {
 	if cfg.Store == nil {
 		return connect.Config{}, errors.New("a client needs a Store: try client.Dir")
 	}
-	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Proxied: cfg.DialsByProxy, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, ListenUDPFunc: cfg.ListenUDP, LookupFunc: cfg.LookupIP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
+	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Proxied: cfg.DialsByProxy, WithoutTLS: cfg.WithoutTLS, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, ListenUDPFunc: cfg.ListenUDP, LookupFunc: cfg.LookupIP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
 	if cfg.Dial == nil || cfg.DialsDirectly {
 		inner.LookupFront = inner.Host.LookupNetIP
 	}

@@ -49,13 +49,13 @@ func TestAStrictLineCostsOnePuzzleForEachRelay(t *testing.T) {
 
 const dropHellos = " tcp doff 8 @th,256,24 0x160301 drop"
 
-func TestABorderThatStopsTLSToRelaysCostsNoUselessRelay(t *testing.T) {
+func TestABorderThatStopsTLSToRelaysCostsThoseWhoAgreeNoUselessRelay(t *testing.T) {
 	tier.Timed(t)
 	c := newCountry(t)
 	link := c.open()
 	c.addDefaultRelays(3)
 	c.censor("iifname inside ip daddr != " + countryGateway + dropHellos)
-	c.newcomer(link).getsInAndMoves()
+	c.newcomer(link, "--without-tls").getsInAndMoves()
 }
 
 func TestABorderThatStopsBothWaysToPort443CostsOneUselessRelay(t *testing.T) {
@@ -108,7 +108,7 @@ func TestOneServerIsEnoughForALineThatPassesOnlyTLSToPort443(t *testing.T) {
 
 	lift()
 	c.censor("iifname inside" + dropHellos) // The shared port must take the plain way too.
-	r.connect()
+	r.connect("--without-tls")
 	r.browses()
 	r.spent(1)
 }
@@ -177,7 +177,7 @@ func TestALineThatFreezesWithinTheHandshakesOfTLSCarriesPages(t *testing.T) {
 	r.browses()
 	c.freeze()() // for its settings of the line
 	c.censor("ct bytes > 9000 drop")
-	r.connect()
+	r.connect("--without-tls")
 	r.browses()
 	r.spent(1)
 }

@@ -47,6 +47,9 @@ type Config struct {
 	// OverDNS is the IP address of the phone's resolver, through which to ask for a relay if all else fails. It is empty because that
 	// then learns that the user runs Hopscotch. Set it only if they agree, after Status.OfferDNS. Journal 992.
 	OverDNS string
+	// WithoutTLS lets a relay be dialled without TLS, which passes a border that stops that. It is off because a border that watches then
+	// learns the relay, and that the user runs Hopscotch. Set it only if they agree, after Status.OfferWithoutTLS. Journal 4252.
+	WithoutTLS bool
 }
 
 // Status is what a person should be told. It holds no address and no secret.
@@ -58,6 +61,8 @@ type Status struct {
 	Spares     int     // vouchers
 	Dormant    bool    // connected, but silent until the proxy is next used
 	OfferDNS   bool    // nothing but Config.OverDNS is left to try
+
+	OfferWithoutTLS bool // Config.WithoutTLS might help
 }
 
 // A Listener is told of changes, one at a time and not on the app's main thread. If it
@@ -102,7 +107,7 @@ func start(cfg *Config, listener Listener, h *host.Host, tun device.TUN) (*Clien
 	changed := make(chan struct{}, 1)
 	sockets := h.Sockets()
 	inner, err := client.New(client.Config{
-		Link: cfg.Link, Store: client.Dir(cfg.Dir), OverDNS: resolver, OnStatus: func(client.Status) { host.Wake(changed) },
+		Link: cfg.Link, Store: client.Dir(cfg.Dir), OverDNS: resolver, WithoutTLS: cfg.WithoutTLS, OnStatus: func(client.Status) { host.Wake(changed) },
 		Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, ListenUDP: sockets.ListenUDP, LookupIP: h.LookupNetIP, DialsDirectly: h.Proxy == nil, DialsByProxy: h.Proxy != nil, OnlyIPv4: h.HasOnlyIPv4,
 	})
 	if err != nil {
@@ -176,7 +181,7 @@ func (c *Client) Status() *Status {
 	}
 	return &Status{
 		Phase: string(s.Phase), Text: text, Warnings: strings.Join(warnings, "\n"),
-		PuzzleDone: s.PuzzleDone, Spares: s.Spares, Dormant: s.Dormant, OfferDNS: s.OfferDNS,
+		PuzzleDone: s.PuzzleDone, Spares: s.Spares, Dormant: s.Dormant, OfferDNS: s.OfferDNS, OfferWithoutTLS: s.OfferWithoutTLS,
 	}
 }
 

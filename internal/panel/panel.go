@@ -34,8 +34,9 @@ type Part interface {
 
 // A Choice is what the person has asked for.
 type Choice struct {
-	Link    string // as they pasted it; empty for the saved network
-	OverDNS bool
+	Link string // as they pasted it; empty for the saved network
+	// These are risks that they have accepted, until they disconnect.
+	OverDNS, WithoutTLS bool
 }
 
 // A Panel is safe for concurrent use.
@@ -46,6 +47,7 @@ type Panel struct {
 	Now  func() time.Time
 
 	pressing sync.Mutex // Buttons take effect in turn.
+	chosen   Choice
 	running  *task
 	inviting *task
 
@@ -70,6 +72,7 @@ type state struct {
 const (
 	connect    = "connect"
 	overDNS    = "over-dns"
+	withoutTLS = "without-tls"
 	disconnect = "disconnect"
 	invite     = "invite"
 	cancel     = "cancel"
@@ -89,7 +92,9 @@ func (p *Panel) Press(form url.Values) {
 	case button == connect && s.client == nil:
 		p.connect(Choice{Link: strings.TrimSpace(form.Get("text"))})
 	case button == overDNS && s.client != nil && s.client.Status().OfferDNS:
-		p.connect(Choice{Link: s.link, OverDNS: true})
+		p.connect(Choice{Link: s.link, OverDNS: true, WithoutTLS: p.chosen.WithoutTLS})
+	case button == withoutTLS && s.client != nil && s.client.Status().OfferWithoutTLS:
+		p.connect(Choice{Link: s.link, OverDNS: p.chosen.OverDNS, WithoutTLS: true})
 	case button == disconnect && s.client != nil:
 		if s.client.Status().Phase == client.Connected { // The link has done its work, and may be a secret.
 			p.update(func() { p.link = "" })
@@ -139,6 +144,7 @@ func (p *Panel) disconnect() {
 
 // connect returns once the client has started or failed.
 func (p *Panel) connect(c Choice) {
+	p.chosen = c
 	p.disconnect()
 	network := ""
 	if link, err := record.ParseUserLink(c.Link); err == nil {

@@ -78,13 +78,24 @@ func TestABadLinkIsKeptAndExplained(t *testing.T) {
 	}
 }
 
+func TestTLSIsDroppedOnlyOnceOfferedAndOnlyUntilDisconnecting(t *testing.T) {
+	r := newRig(t)
+	r.status = client.Status{Phase: client.Checking, OfferDNS: true}
+	r.press("link", connect, withoutTLS, overDNS)
+	r.status.OfferWithoutTLS = true
+	r.press("", withoutTLS, disconnect, connect)
+	if want := [4]Choice{{Link: "link"}, {"link", true, false}, {"link", true, true}, {}}; len(r.runs) != 4 || [4]Choice(r.runs) != want {
+		t.Errorf("it ran %v", r.runs)
+	}
+}
+
 func TestDNSIsUsedOnlyOnceOfferedAndOnlyUntilDisconnecting(t *testing.T) {
 	r := newRig(t)
 	r.status = client.Status{Phase: client.Starting}
 	r.press("link", overDNS, connect, overDNS)
 	r.status.OfferDNS = true
 	r.press("", overDNS, disconnect, connect)
-	if want := [3]Choice{{"link", false}, {"link", true}, {}}; len(r.runs) != 3 || [3]Choice(r.runs) != want || r.running != 1 {
+	if want := [3]Choice{{Link: "link"}, {Link: "link", OverDNS: true}, {}}; len(r.runs) != 3 || [3]Choice(r.runs) != want || r.running != 1 {
 		t.Errorf("%d still run, of %v", r.running, r.runs)
 	}
 }

@@ -41,8 +41,8 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 
 func (s state) runningPage(l phrase.Language, now time.Time) statuspage.Page {
 	status := s.client.Status()
-	offerDNS := status.OfferDNS
-	status.OfferDNS = false // Here a button takes the place of the flag.
+	offerDNS, offerPlain := status.OfferDNS, status.OfferWithoutTLS
+	status.OfferDNS, status.OfferWithoutTLS = false, false // Here buttons take the place of the flags.
 	page := progress.Page(l, status, s.proxy, now)
 	if s.network != "" { // A link to a network that the censor runs passes every other check.
 		page.Figures = append(page.Figures, statuspage.Figure{
@@ -62,6 +62,12 @@ func (s state) runningPage(l phrase.Language, now time.Time) statuspage.Page {
 		page.Sections = append(page.Sections, statuspage.Section{
 			ID: overDNS, Mood: statuspage.Waiting, Text: []string{progress.RiskOfDNS(l)},
 			Buttons: []statuspage.Button{{Name: overDNS, Label: l.Say("Accept the risk, and ask through DNS")}},
+		})
+	}
+	if offerPlain {
+		page.Sections = append(page.Sections, statuspage.Section{
+			ID: withoutTLS, Mood: statuspage.Waiting, Text: []string{progress.RiskWithoutTLS(l)},
+			Buttons: []statuspage.Button{{Name: withoutTLS, Label: l.Say("Accept the risk, and connect without TLS")}},
 		})
 	}
 	return page

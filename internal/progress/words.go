@@ -68,6 +68,11 @@ func warnings(l phrase.Language, s client.Status) (list []string) {
 	} else if s.OverDNS {
 		list = append(list, l.Say("Asking through DNS, as you allowed. Your internet provider can tell that you use Hopscotch."))
 	}
+	if s.OfferWithoutTLS {
+		list = append(list, RiskWithoutTLS(l)+" "+l.Say(`If you accept that risk, run "hopscotch connect" again with --without-tls.`))
+	} else if s.WithoutTLS {
+		list = append(list, l.Say("Connecting without TLS, as you allowed. Your internet provider can tell that you use Hopscotch."))
+	}
 	if s.ClockError > 0 {
 		list = append(list, l.Say("Your clock is wrong: it is %s fast. Hopscotch works anyway, but web sites may not.", roughly(l, s.ClockError)))
 	} else if s.ClockError < 0 {
@@ -100,6 +105,12 @@ func warnings(l phrase.Language, s client.Status) (list []string) {
 			"Hopscotch will not connect through that server, but it may have seen your IP address. Do not pass the link on; get another from someone you trust."))
 	}
 	return list
+}
+
+// RiskWithoutTLS is what a person must know before they agree to dial their relay without TLS.
+func RiskWithoutTLS(l phrase.Language) string {
+	return l.Say("TLS does not get through to your relay. Hopscotch could try without it, but your internet provider could then " +
+		"tell that you use it, and block that relay for everyone. Waiting, or another network, would be safer.")
 }
 
 // RiskOfDNS is what a person must know before they agree to ask through DNS.

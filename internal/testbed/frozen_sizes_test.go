@@ -59,6 +59,7 @@ func passesFrozenLine(t *testing.T, kind kinds.Kind, size int64) {
 	testbed.Run(t, testbed.Plan{Carrier: kind, Nodes: 1}, func(w *testbed.World) {
 		p := w.People[0]
 		p.FreezeLineAfter(size)
+		p.WithoutTLS = size < 10_000 // The handshakes of tls take more.
 		p.Open()
 		time.Sleep(time.Minute)
 		p.LongestWait()

@@ -1,6 +1,7 @@
 package testbed_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,9 +17,55 @@ func onTLS(t *testing.T, name string, test func(*testbed.World, *testbed.Person)
 	})
 }
 
-func TestABorderThatStopsTLSToRelaysCostsNoVoucher(t *testing.T) {
+// agreeing is onTLS for someone who has agreed to dials without it.
+func agreeing(t *testing.T, name string, test func(*testbed.World, *testbed.Person)) {
+	onTLS(t, name, func(w *testbed.World, p *testbed.Person) {
+		p.WithoutTLS = true
+		test(w, p)
+	})
+}
+
+// Bug 4252. The second payment is for a block of the new relay.
+func TestABorderThatStopsTLSToRelaysCostsOneMove(t *testing.T) {
 	tier.Slow(t)
-	onTLS(t, "with a home", func(w *testbed.World, p *testbed.Person) {
+	testbed.Run(t, testbed.Plan{Carrier: kinds.TLS, Nodes: 1, Relays: 20, OpenPorts: 5}, func(w *testbed.World) {
+		p := w.People[0]
+		if p.Relay().Carrier() != kinds.TLS {
+			w.T.Fatal("the founding relay is on tcp")
+		}
+		p.StopTLS()
+		p.Open()
+		if p.AwaitRelay(12 * time.Second); p.Paid() != 1 {
+			w.T.Fatalf("it paid %d times", p.Paid())
+		}
+		time.Sleep(time.Minute)
+		w.Block(p.Relay())
+		if p.AwaitRelay(12 * time.Second); p.Paid() != 2 {
+			w.T.Errorf("the next block brought it to %d payments", p.Paid())
+		}
+	})
+}
+
+// No gateway can be reached on such a line either, so no move can help.
+func TestALineThatFreezesWithinTheHandshakesBringsAnOffer(t *testing.T) {
+	tier.Slow(t)
+	for _, size := range []int64{6000, 7000} {
+		onTLS(t, fmt.Sprint(size), func(w *testbed.World, p *testbed.Person) {
+			p.FreezeLineAfter(size)
+			p.Open()
+			w.Await("the offer", 2*time.Minute, func() bool { return p.Client.Status().OfferWithoutTLS })
+			for range 60 {
+				if time.Sleep(time.Second); !p.Client.Status().OfferWithoutTLS || p.DialsWithoutTLS() > 0 {
+					w.T.Fatalf("after %d dials without TLS: %+v", p.DialsWithoutTLS(), p.Client.Status())
+				}
+			}
+		})
+	}
+}
+
+func TestABorderThatStopsTLSToRelaysCostsThoseWhoAgreeNoVoucher(t *testing.T) {
+	tier.Slow(t)
+	agreeing(t, "with a home", func(w *testbed.World, p *testbed.Person) {
 		p.StopTLS()
 		for range 2 {
 			p.Open()
@@ -27,14 +74,14 @@ func TestABorderThatStopsTLSToRelaysCostsNoVoucher(t *testing.T) {
 		}
 		w.Expect(testbed.Cost{})
 	})
-	onTLS(t, "with no gateway", func(w *testbed.World, p *testbed.Person) {
+	agreeing(t, "with no gateway", func(w *testbed.World, p *testbed.Person) {
 		p.StopTLS()
 		w.Block(w.Gateways...)
 		p.Open()
 		p.AwaitRelay(20 * time.Second)
 		w.Expect(testbed.Cost{})
 	})
-	onTLS(t, "and then the line becomes strict", func(w *testbed.World, p *testbed.Person) {
+	agreeing(t, "and then the line becomes strict", func(w *testbed.World, p *testbed.Person) {
 		heal := p.StopTLS()
 		p.Open()
 		p.AwaitRelay(10 * time.Second)
@@ -55,7 +102,7 @@ func TestABorderThatStopsTLSToRelaysCostsNoVoucher(t *testing.T) {
 
 func TestARelayThatIsStoppedBothWaysIsLeftAsSoon(t *testing.T) {
 	tier.Slow(t)
-	onTLS(t, "once both are tried", func(w *testbed.World, p *testbed.Person) {
+	agreeing(t, "once both are tried", func(w *testbed.World, p *testbed.Person) {
 		p.StopTLS()
 		p.StopAllButTLS()
 		p.Open()
@@ -71,13 +118,16 @@ func TestOrdinaryFaultsBringNoDialWithoutTLS(t *testing.T) {
 	tier.Slow(t)
 	lasting := func(d time.Duration, heal func()) { time.Sleep(d); heal() }
 	for name, fault := range map[string]func(*testbed.World, *testbed.Person){
-		"a blocked address":     func(w *testbed.World, p *testbed.Person) { w.Block(p.Relay()) },
-		"a passing block":       func(w *testbed.World, p *testbed.Person) { lasting(4500*time.Millisecond, w.Block(p.Relay())) },
-		"resets":                func(w *testbed.World, p *testbed.Person) { w.BlockWithResets(p.Relay()) },
-		"a dead relay":          func(w *testbed.World, p *testbed.Person) { p.Relay().PowerOff() },
-		"a portal's restart":    func(w *testbed.World, p *testbed.Person) { w.Portals[0].Restart() },
-		"portals are cut off":   func(w *testbed.World, p *testbed.Person) { lasting(40*time.Second, w.CutOff(w.Portals)) },
-		"portals are slow":      func(w *testbed.World, p *testbed.Person) { lasting(40*time.Second, w.Delay(3*time.Second, w.Portals)) },
+		"a blocked address":   func(w *testbed.World, p *testbed.Person) { w.Block(p.Relay()) },
+		"a passing block":     func(w *testbed.World, p *testbed.Person) { lasting(4500*time.Millisecond, w.Block(p.Relay())) },
+		"resets":              func(w *testbed.World, p *testbed.Person) { w.BlockWithResets(p.Relay()) },
+		"a dead relay":        func(w *testbed.World, p *testbed.Person) { p.Relay().PowerOff() },
+		"a portal's restart":  func(w *testbed.World, p *testbed.Person) { w.Portals[0].Restart() },
+		"portals are cut off": func(w *testbed.World, p *testbed.Person) { lasting(40*time.Second, w.CutOff(w.Portals)) },
+		"portals are slow":    func(w *testbed.World, p *testbed.Person) { lasting(40*time.Second, w.Delay(3*time.Second, w.Portals)) },
+		"the servers restart": func(w *testbed.World, p *testbed.Person) {
+			lasting(40*time.Second, w.CutOff(w.Portals, testbed.Servers(w.Gateways)))
+		},
 		"the line is down":      func(w *testbed.World, p *testbed.Person) { lasting(40*time.Second, w.CutOff(p)) },
 		"the line freezes late": func(w *testbed.World, p *testbed.Person) { p.FreezeLine(); p.Open() },
 	} {

@@ -700,3 +700,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4412](4412-a-short-fault-at-a-launch.md) A fault of 2 s at a launch cost a voucher, once three people had left the relay.
 - [4051](4051-invite-took-the-users-own-voucher.md) `invite` gave away the voucher that its cut-off user had just solved.
 - [4356](4356-spares-after-a-long-outage.md) Clients passed over, and then deleted, spares that the council would have taken.
+- [4252](4252-no-dial-without-tls.md) Outages, proxies and borders made clients dial their relays without TLS (also 2442 and 4377).

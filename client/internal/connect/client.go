@@ -66,6 +66,7 @@ type Config struct {
 	// LookupFront, if not nil, asks the resolver that Host's dials use.
 	LookupFront gatewayhttp.Lookup
 	Proxied     bool // see machine.Now
+	WithoutTLS  bool // likewise
 }
 
 // ErrClosed is returned by a Client that has been closed.

@@ -123,7 +123,7 @@ func (c *Client) step(event machine.Event) {
 	now := machine.Now{
 		Time: time.Now(), Date: c.clock.Now(), Clock: c.clock.Span(), Due: c.due, Line: c.servers.Line().Read(),
 		Voucher: spare != nil, Offered: c.offered() != nil, Private: c.wallet.Private, Lifeline: c.hasLifeline(), OtherLifelines: c.otherLifelines(),
-		Proxied: c.cfg.Proxied,
+		Proxied: c.cfg.Proxied, WithoutTLS: c.cfg.WithoutTLS,
 	}
 	actions, next := c.machine.Step(now, event)
 	c.view, c.due = c.machine.View(), next

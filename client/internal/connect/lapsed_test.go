@@ -16,7 +16,7 @@ import (
 )
 
 // shortLives has the vouchers of epoch 0 lapse longer before the world begins than any outage that the council believes unaided.
-func shortLives(p *record.Params) { p.VoucherLife, p.Ahead = 2, 1 }
+func shortLives(p *record.Params) { p.VoucherLife, p.Ahead = 2, 2 }
 
 // sparesOf returns n vouchers of an epoch. They have no signatures, so the council calls them worthless.
 func sparesOf(epoch uint32, n int) (spares []wallet.Spare) {

@@ -32,6 +32,9 @@ type Status struct {
 	// OfferDNS says that every front has failed, and that requests could go as DNS queries if the user agreed. With OverDNS they do.
 	OfferDNS bool `json:"offer_dns,omitempty"`
 	OverDNS  bool `json:"over_dns,omitempty"`
+	// OfferWithoutTLS says that TLS to the relay has long got nowhere, and that it could be dialled without if the user agreed. With WithoutTLS it is.
+	OfferWithoutTLS bool `json:"offer_without_tls,omitempty"`
+	WithoutTLS      bool `json:"without_tls,omitempty"`
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
@@ -89,6 +92,7 @@ func (c *Client) currentStatus() Status {
 		}
 	}
 	s.Lifeline, s.NoLifeline, s.PuzzleNext = c.view.Lifeline, c.view.NoLifeline, c.puzzleTime()
+	s.OfferWithoutTLS, s.WithoutTLS = c.view.OfferPlain, c.view.Plain
 	if s.Lifeline {
 		s.LifelineMB = c.lifelineMB
 	}

@@ -108,6 +108,7 @@ type connection struct {
 	link, socks           string
 	puzzleCap             time.Duration
 	overDNS               dnsConsent
+	withoutTLS            bool
 	tun, openAfterRestart bool
 	direct                proxy.Direct
 	tor                   *pt.Tor // nil unless Tor started it
@@ -123,6 +124,8 @@ func declareConnection(fs *cli.Flags) *connection {
 	fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
 	fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
 	c.overDNS.declare(fs)
+	// Saves a move on a line that stops TLS to relays. Off, since a border that watches then learns the relay. Journal 4252.
+	fs.BoolVar(&c.withoutTLS, "without-tls", false, "if TLS to your relay fails, dial it without; your provider can then tell that you use Hopscotch, and find the relay")
 	return c
 }
 
@@ -151,7 +154,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) (err error) {
 		reporter.Language = phrase.OfTerminal()
 	}
 	cfg := clientConfig(clientStore(p.Dir), p.Host)
-	cfg.Link, cfg.OnStatus = c.link, reporter.Status
+	cfg.Link, cfg.OnStatus, cfg.WithoutTLS = c.link, reporter.Status, c.withoutTLS
 	cfg.PuzzleCap = max(c.puzzleCap, time.Nanosecond) // Zero would mean the default.
 	if cfg.OverDNS, err = c.overDNS.resolver(p.Host); err != nil {
 		return err

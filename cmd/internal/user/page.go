@@ -39,7 +39,7 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 		defer progress.ReportStopped(p.Dir)
 		chosen := *c
 		chosen.link, chosen.overDNS = choice.Link, c.overDNS || dnsConsent(choice.OverDNS)
-		chosen.started = started
+		chosen.started, chosen.withoutTLS = started, c.withoutTLS || choice.WithoutTLS
 		return chosen.run(ctx, p)
 	}
 	progress.ReportStopped(p.Dir)

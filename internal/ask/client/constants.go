@@ -50,8 +50,6 @@ const (
 	firstDials = 4
 	// Over UDP the third dial is the first to suit a line that drops bursts, and its answer may take seconds.
 	firstDialsOverUDP = 3
-	// plainAfter is how long a client that has no verdict bears with TLS to an address that answers. A line that stops TLS may stop its gateways too.
-	plainAfter = 2 * timing.Settle
 	// councilWait is how long the council may take over a question, beyond the round trip, before the replicas are asked as well.
 	councilWait = 2 * time.Second
 )

@@ -92,8 +92,8 @@ func (m *Machine) endInquiry() {
 
 // accused returns the relay that the evidence is about.
 func (m *Machine) accused() record.Key {
-	if named := m.inquiry.word.Relay; named != (record.Key{}) {
-		return named
+	if q := m.inquiry; q != nil && q.word.Relay != (record.Key{}) {
+		return q.word.Relay
 	}
 	if relays := m.paths.Relays(); len(relays) > 0 {
 		slices.Reverse(relays) // Of two that registered together, the one that was found later.

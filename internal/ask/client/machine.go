@@ -31,19 +31,20 @@ type Machine struct {
 	paths  *paths.Machine
 	decide func(Evidence) Verdict // Decide, but for tests that plant a flaw
 
-	late      time.Duration // of the last step that was due
-	hasHome   bool
-	newcomer  bool // see saved.Paths
-	failures  reach.Log
-	unserved  saved.Unserved
-	inquiry   *inquiry // nil unless the home's relays are in doubt
-	controls  controls
-	trickle   trickle
-	crawls    int       // the connection's, when it was last heard of
-	delivered uint64    // likewise
-	resolves  bool      // dials on this network wait for its resolver
-	filtered  bool      // see noteFiltering
-	thinUntil time.Time // see Evidence.Thinned
+	late        time.Duration // of the last step that was due
+	hasHome     bool
+	newcomer    bool // see saved.Paths
+	failures    reach.Log
+	unserved    saved.Unserved
+	inquiry     *inquiry // nil unless the home's relays are in doubt
+	controls    controls
+	trickle     trickle
+	crawls      int       // the connection's, when it was last heard of
+	delivered   uint64    // likewise
+	resolves    bool      // dials on this network wait for its resolver
+	filtered    bool      // see noteFiltering
+	offersPlain bool      // see notePlain
+	thinUntil   time.Time // see Evidence.Thinned
 
 	look, move machine.Task
 	heldUp     time.Time    // see Evidence
@@ -83,6 +84,7 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 	m.take(event)
 	next = m.step.Run(m.rules)
 	m.noteFiltering()
+	m.notePlain()
 	return m.step.Actions, next
 }
 
@@ -299,7 +301,7 @@ func (m *Machine) moveAt() time.Time {
 	if m.hasHome && (m.inquiry == nil || m.inquiry.verdict.Lacks != Nothing || !m.paths.Adrift() && !m.trickle.proven(m.step.Time)) {
 		return machine.Never
 	}
-	if m.blamesTheWay() {
+	if m.step.WithoutTLS && m.blamesTheWay() {
 		return machine.Latest(m.mayPayAt(), m.paths.EveryWayFailedAt(m.accused()))
 	}
 	return m.mayPayAt()
@@ -318,7 +320,7 @@ func (m *Machine) beginMove() {
 func (m *Machine) home() reach.Home {
 	h := reach.Home{Newcomer: m.newcomer}
 	if relays := m.paths.Relays(); len(relays) > 0 {
-		h.Way, h.Filtered = wayOf(relays[0]), m.paths.OnlyAddressAnswers()
+		h.Way, h.Filtered = wayOf(relays[0]), m.paths.OnlyAddressAnswers() && !m.step.Proxied
 	}
 	return h
 }

@@ -6,40 +6,48 @@ import (
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/ask/client/paths"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
-// plainAt returns when to try the relay's plain way. A border that sees it can tell the relay from a
-// web site, so a slow portal or a passing fault must not bring it on. It comes only in place of paying, or of having no relay.
+// A border that sees a relay's plain way can tell the relay from a web site, and no client can tell such a border
+// from a fault that looks like it. So that way is taken only if the person has agreed: see machine.Now.WithoutTLS.
+
+// plainAt returns when to try it.
 func (m *Machine) plainAt() time.Time {
-	q := m.inquiry
-	if q == nil || !m.paths.Adrift() || !m.paths.PlainUntried(m.accused()) {
+	if !m.step.WithoutTLS || !m.plainMightHelp() {
 		return machine.Never
 	}
-	since, until := m.paths.Answering(m.accused())
-	answersAfter := func(t time.Time) time.Duration { return until.Sub(machine.Latest(since, t)) }
-	switch stopped := m.paths.OnlyAddressAnswers(); {
-	case m.blamesTheWay():
-		return m.step.Time
-	case q.verdict.Lacks == AWord && m.step.Proxied: // Nothing shows that the line works.
-	case answersAfter(q.excused) >= plainAfter && q.verdict.Lacks == AWord && (stopped || q.question.Offline()): // Otherwise it looks like an outage of the servers.
-		return m.step.Time
-	case !q.nearsBlame():
-	case answersAfter(machine.Latest(q.excused, m.step.Surely(q.fact.Since()), m.step.Surely(q.fact.Carrying()))) >= plainAfter:
-		return m.step.Time
-	case q.evidence.Relay.Dialled.IsZero(), m.step.Proxied: // A handshake has got through, or the answers may be false.
-	case stopped && answersAfter(q.evidence.Relay.Dialled) >= max(paths.LongStall/2, flights*q.fact.Gap()):
-		return q.evidence.passedBy().Add(-paths.LongStall) // Then it will have failed by when the rest have.
-	}
-	return machine.Never
+	return m.step.Time.Add(paths.LongStall - m.paths.Searched())
 }
 
 func (m *Machine) tryPlain() { m.paths.TryPlain(m.accused()) }
+
+// notePlain begins to ask the person once a move would have been made, if one could help. It goes on until a relay serves, or is replaced.
+func (m *Machine) notePlain() {
+	relay, _ := m.paths.Record(m.accused())
+	lasted := len(relay.Attempts) > 0 && m.step.Past(relay.Since.Add(timing.Frozen))
+	m.offersPlain = !m.step.WithoutTLS && m.paths.PlainUntried(m.accused()) && (m.offersPlain || lasted && m.plainMightHelp())
+}
+
+// plainMightHelp reports whether the relay's address answers, and TLS gets no further. So it does if TLS does
+// not get as far as a portal that is well, or to any gateway: a line may freeze within those long handshakes.
+func (m *Machine) plainMightHelp() bool {
+	switch q := m.inquiry; {
+	case !m.paths.Adrift() || !m.paths.PlainUntried(m.accused()):
+		return false
+	case m.paths.OnlyAddressAnswers(), m.blamesTheWay():
+		return true
+	case q == nil:
+		return false
+	case q.verdict.Lacks == AWord:
+		return m.controls.Offline() || q.question.Offline()
+	default:
+		return q.verdict.Lacks.gatherable() && q.evidence.seemsBlocked()
+	}
+}
 
 // blamesTheWay reports whether the verdict is to pay for a fault that another way to the same relay might not have.
 func (m *Machine) blamesTheWay() bool {
 	q := m.inquiry
 	return q != nil && m.paths.Adrift() && q.verdict.Lacks == Nothing && (q.verdict.Reason == message.ForBlock || q.verdict.Reason == message.ForDoubt)
 }
-
-// nearsBlame reports whether the relay serves its portal, and only the client's own evidence is lacking.
-func (q *inquiry) nearsBlame() bool { return q.verdict.Lacks.gatherable() && q.evidence.seemsBlocked() }

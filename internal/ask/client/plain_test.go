@@ -6,19 +6,22 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
 // Each of these befalls all of a relay's people at once, and any one plain dial shows the border that it is a relay.
-func TestTroubleBeyondTheBorderBringsNoPlainDial(t *testing.T) {
+func TestNoTroubleBringsAPlainDial(t *testing.T) {
 	for name, trouble := range map[string]func(*world, *relay){
 		"the portals and the council are down": func(w *world, _ *relay) {
 			w.council = down
 			for _, p := range w.portals {
 				w.setPortal(p, stalled)
 			}
+		},
+		"the border cuts handshakes": func(w *world, _ *relay) { w.stopsTLS, w.vouchers, w.puzzle = true, 0, time.Hour },
+		"the gateways are down too": func(w *world, r *relay) {
+			w.gatewayWakes, r.wakes = w.now.Add(time.Hour), w.now.Add(time.Hour)
 		},
 		"the portal is crowded": func(w *world, r *relay) { w.set(r, crowded) },
 		"the relay keeps stalling": func(w *world, r *relay) {
@@ -101,11 +104,10 @@ func TestAnOutageBehindAProxyThatAnswersEarlyBringsNoPlainDial(t *testing.T) {
 }
 
 func TestAnOutageBehindAnUnknownProxyBringsNoPlainDial(t *testing.T) {
-	knownbug.Open(t, 2442, "the outage brought a plain dial")
 	outageBehindAProxy(t, true)
 }
 
-func TestABorderThatStopsTLSIsPassedOnAPoorLineAndBehindAProxy(t *testing.T) {
+func TestABorderThatStopsTLSIsPassedByAgreementOnAPoorLineAndBehindAProxy(t *testing.T) {
 	for name, c := range map[string]struct {
 		loss    float64
 		proxy   bool
@@ -119,7 +121,7 @@ func TestABorderThatStopsTLSIsPassedOnAPoorLineAndBehindAProxy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(2 + seeds()/25) {
-				w, _ := onTLS(seed, func(w *world) { w.earlyProxy = c.proxy })
+				w, _ := onTLS(seed, func(w *world) { w.earlyProxy, w.agreed = c.proxy, true })
 				w.loss, w.stopsTLS, w.council = c.loss, true, c.council
 				w.launch()
 				if !w.within(c.within, w.online) || w.paid > 0 {
@@ -130,13 +132,27 @@ func TestABorderThatStopsTLSIsPassedOnAPoorLineAndBehindAProxy(t *testing.T) {
 	}
 }
 
-// Without the council, nothing shows the client that its line works.
-func TestABorderThatStopsTLSAndTheCouncilIsPassedBehindAProxy(t *testing.T) {
-	knownbug.Open(t, 3523, "it has no relay")
-	w, _ := onTLS(1, func(w *world) { w.earlyProxy = true })
+func TestABorderThatStopsTLSAndTheCouncilIsPassedByAgreementBehindAProxy(t *testing.T) {
+	w, _ := onTLS(1, func(w *world) { w.earlyProxy, w.agreed = true, true })
 	w.stopsTLS, w.council = true, down
 	w.launch()
 	if !w.within(5*time.Minute, w.online) {
 		t.Errorf("it has no relay, and paid %d times", w.paid)
+	}
+}
+
+func TestThePlainWayIsOfferedOnlyOnceNoMoveHasHelped(t *testing.T) {
+	for _, private := range []bool{false, true} {
+		w, plain := onTLS(1, func(w *world) { w.private = private })
+		w.stopsTLS, w.council = true, down
+		w.launch()
+		if w.within(timing.Frozen-time.Second, func() bool { return w.view.OfferPlain }) || !w.within(timing.Frozen, func() bool { return w.view.OfferPlain }) || !plain.IsZero() {
+			t.Errorf("private %v: at %v it offers it: %v, and took it at %v", private, w.now.Sub(epoch), w.view.OfferPlain, plain)
+		}
+		w.agreed = true
+		w.launch()
+		if !w.within(10*time.Second, w.online) || !w.view.Plain || w.view.OfferPlain {
+			t.Errorf("private %v: once agreed, it is online: %v, with %+v", private, w.online(), w.view)
+		}
 	}
 }

@@ -42,7 +42,7 @@ func (q *inquiry) reasonToWait() string {
 func (m *Machine) View() machine.View {
 	v, q := m.phase(), m.inquiry
 	v.Dormant, v.Sound = m.paths.State() == paths.Dormant, m.paths.State() == paths.OnRelay && q == nil
-	v.Slack = m.step.Line.Slack
+	v.Slack, v.OfferPlain, v.Plain = m.step.Line.Slack, m.offersPlain, m.paths.TakesPlain()
 	v.Lifeline, v.NoLifeline = m.paths.HasLifeline(), m.paths.LifelineRefusal()
 	switch {
 	case m.paths.SeenToFreeze():

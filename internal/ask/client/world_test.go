@@ -72,6 +72,7 @@ type world struct {
 	identity    record.Key // zero for a newcomer
 	offered     bool
 	private     bool
+	agreed      bool // to dials without TLS
 	vouchers    int
 	puzzle      time.Duration
 	solving     bool
@@ -232,7 +233,7 @@ func (w *world) stepTunnel() {
 
 func (w *world) step(e machine.Event) {
 	now := machine.Now{Time: w.now, Date: w.now, Due: w.due, Line: w.reading, Voucher: w.vouchers > 0, Offered: w.offered, Private: w.private, Lifeline: w.lifeline != nil}
-	now.Proxied = w.earlyProxy && !w.unknownProxy
+	now.Proxied, now.WithoutTLS = w.earlyProxy && !w.unknownProxy, w.agreed
 	if w.clockDoubt > 0 {
 		now.Clock = timebound.Span{Earliest: w.now.Add(-w.clockDoubt), Latest: w.now.Add(w.clockDoubt)}
 	}

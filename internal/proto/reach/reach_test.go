@@ -145,6 +145,23 @@ func TestALineThatBlocksTLSCostsOneUselessRelayAtMost(t *testing.T) {
 	}
 }
 
+// Bug 4252. No relay is dialled without TLS, so the lesson costs a move.
+func TestALineThatBeginsToStopTLSCostsOneMove(t *testing.T) {
+	border := func(carrier uint8, _ int) (bool, bool) { return carrier != TLS, true }
+	first, log := wasted(Log{}, Home{Way: TLS, Filtered: true}, border)
+	if later, _ := wasted(log, Home{Way: TCP}, border); first+later > 0 {
+		t.Errorf("it paid for %d useless relays, and %d at the next block", first, later)
+	}
+}
+
+func TestAStrictLineThatFiltersItsBlockedRelaysCostsOneUselessRelayOnce(t *testing.T) {
+	border := func(carrier uint8, _ int) (bool, bool) { return carrier == TLS, true }
+	first, log := wasted(Log{}, Home{Way: TLS, Filtered: true}, border)
+	if later, _ := wasted(log, Home{Way: TLS, Filtered: true}, border); first > 1 || later > 0 {
+		t.Errorf("it paid for %d useless relays, and %d at the next block", first, later)
+	}
+}
+
 func TestALineThatShutsPort443AndPassesSTUNCostsOneUselessRelayAtMost(t *testing.T) {
 	for _, from := range firstHomes {
 		if n, _ := wastedOn(Line{STUN: Answered}, Log{}, from, func(carrier uint8, _ int) (bool, bool) { return carrier != TLS, false }); n > 1 {
@@ -167,7 +184,8 @@ func TestWish(t *testing.T) {
 		"and then one on udp":            {"-6", Home{Way: UDP}, open, []uint8{UDP, Punched, StrictLine, NoPunch}},
 		"tcp is lost, and STUN silent":   {"", Home{Way: TCP}, Line{STUN: Silent}, []uint8{UDP, Punched, TCP, StrictLine, NoPunch}},
 		"twice, so udp is worth a try":   {"-1", Home{Way: TCP}, Line{STUN: Silent}, []uint8{TCP, UDP, Punched, StrictLine, NoPunch}},
-		"a new relay on tls is filtered": {"-4", Home{Way: TLS, Filtered: true}, open, []uint8{TLS, TLSElsewhere, Web, TCP}},
+		"a new relay on tls is filtered": {"-4", Home{Way: TLS, Filtered: true}, open, []uint8{TLS, TLSElsewhere, Web}},
+		"one that worked is filtered":    {"-2 +4", Home{Way: TLS, Filtered: true}, open, []uint8{TLS, TLSElsewhere, Web, UDP, Punched}},
 		"no room is left for the least":  {"-1 -1 -4 -6", Home{Way: TCP}, Line{NoUDP: true, Family: NoIPv6}, []uint8{UDP, TCP, TLS, TLSElsewhere, Web, NoIPv6, StrictLine, NoPunch}},
 	} {
 		if got := after(c.history).Wish(c.from, c.line, start); !slices.Equal(got, c.want) {
@@ -177,7 +195,7 @@ func TestWish(t *testing.T) {
 }
 
 func TestABlockedAddressCostsAStrictLineNoOtherRelay(t *testing.T) {
-	for _, from := range firstHomes {
+	for _, from := range []Home{{Newcomer: true}, {Way: TLS}} {
 		for blocked := range 2 {
 			if n, _ := wasted(Log{}, from, func(carrier uint8, nth int) (bool, bool) { return carrier == TLS && nth >= blocked, false }); n != blocked {
 				t.Errorf("from %+v, %d blocked relays cost %d", from, blocked, n)

@@ -57,10 +57,10 @@ func (l Log) Wish(from Home, line Line, now time.Time) (avoid []uint8) {
 	if line.NoUDP {
 		avoid = append(avoid, UDP)
 	}
-	avoid = with(avoid, after.Avoid(now)...)
-	if from.Filtered && lookOf(from.Way) == TLS { // Such a relay has been tried by tcp too.
-		avoid = with(avoid, TCP)
+	if from.stopsTLS() { // That has been seen, and the log's are guesses.
+		avoid = with(with(avoid, from.Way), waysOf(TLS)...)
 	}
+	avoid = with(avoid, after.Avoid(now)...)
 	return append(avoid[:min(len(avoid), MaxAvoid-len(needs))], needs...)
 }
 
@@ -101,12 +101,15 @@ func worstFirst(list []uint8, failures map[uint8]int) []uint8 {
 	return list
 }
 
+func (h Home) stopsTLS() bool { return h.Filtered && lookOf(h.Way) == TLS }
+
 // needsOpenLine reports whether a client that says StrictLine is kept off such homes.
 func (h Home) needsOpenLine() bool { return h.Way == TCP || h.Way == UDP }
 
 // MayBeStrict reports whether to say StrictLine in the next move. A client cannot test its line without marking
 // itself, so it says so until its own relays have shown that the line blocks those that speak TLS. That takes two in
-// a row that never worked. One earns a single try of another look if it was filtered, or if the line passes more than TLS.
+// a row that never worked, or one if the line passes more than TLS. Any that is filtered earns a try of another look, unless
+// such a try has failed before on a line that may pass nothing else.
 func (l Log) MayBeStrict(from Home, line Line, now time.Time) bool {
 	moves := l.streak(now)
 	useless := len(moves) // This home is among them. The first of a streak is not, unless it was a newcomer's.
@@ -115,6 +118,8 @@ func (l Log) MayBeStrict(from Home, line Line, now time.Time) bool {
 	}
 	switch {
 	case useless > 0 && lookOf(from.Way) == TLS && (from.Filtered || line.STUN >= Answered):
+		return false
+	case from.stopsTLS() && (line.STUN >= Answered || !slices.ContainsFunc(l.current(now), failure.notTLS)):
 		return false
 	case len(moves) == 0: // If this move fails, the client may be on another line.
 		outlived := l.tlsOutlived(now)

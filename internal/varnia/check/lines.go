@@ -13,22 +13,20 @@ import (
 // gateways. They are kept apart from other faults, and excuse only what follows here.
 var filtering = []scenario.Kind{scenario.BlockCarrier, scenario.Freeze}
 
-// looksOf returns what a border may take a carrier for, the usual first. It blocks by that, and never learns the name.
-func looksOf(carrier string) []string {
+// lookOf returns what a border takes a carrier for. It blocks by that, and never learns the name.
+func lookOf(carrier string) string {
 	switch carrier {
 	case "punch":
-		return []string{"udp"}
+		return "udp"
 	case "web":
-		return []string{"tls"}
-	case "tls":
-		return []string{"tls", "tcp"} // by the plain way
+		return "tls"
 	}
-	return []string{carrier}
+	return carrier
 }
 
-// drops reports whether a fault blocks every look that a relay has.
+// drops reports whether a fault blocks a relay's look.
 func (w *world) drops(f *history.Fault, relay member) bool {
-	return f.Kind == scenario.BlockCarrier && w.joined[relay] != nil && slices.Equal(looksOf(w.joined[relay].Carrier), looksOf(f.Carrier)[:1])
+	return f.Kind == scenario.BlockCarrier && w.joined[relay] != nil && lookOf(w.joined[relay].Carrier) == lookOf(f.Carrier)
 }
 
 // filtered reports whether, at some time from a to b, a fault of this kind came

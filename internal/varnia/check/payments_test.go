@@ -105,8 +105,8 @@ func TestAMoveToTheLookThatWasLostIsAViolation(t *testing.T) {
 	}
 }
 
-func TestALineThatDropsTLSIsNoReasonToLeaveARelayWithAPlainWay(t *testing.T) {
-	for carrier, violations := range map[string]int{"tls": 1, "web": 0} {
+func TestALineThatDropsTLSIsAReasonToLeaveOnlyARelayThatSpeaksIt(t *testing.T) {
+	for carrier, violations := range map[string]int{"tls": 0, "web": 0, "tcp": 1} {
 		s := newStory(t)
 		s.filter(scenario.BlockCarrier, "tls")
 		s.Joined[slices.IndexFunc(s.Joined, func(e history.Joined) bool { return e.Who == relay(0) })].Carrier = carrier

@@ -29,6 +29,7 @@ type Now struct {
 	Private        bool // the home is a private relay's, of which the council knows nothing
 	Lifeline       bool // there is one that the client may use
 	OtherLifelines int  // how many more there are
+	WithoutTLS     bool // the person has agreed to dials by a relay's plain way
 	Proxied        bool // dials go through a proxy, which may say "connected" while the line is down
 }
 

@@ -36,5 +36,7 @@ type View struct {
 	Dormant      bool
 	Lifeline     bool   // the tunnel runs through one
 	NoLifeline   string // why one has turned the client away
+	OfferPlain   bool   // a relay's plain way might work, if the person agreed to it
+	Plain        bool   // it has been taken
 	Sound        bool   // the tunnel runs through a relay that is not in doubt
 }

@@ -20,10 +20,6 @@ const (
 	mostLag = timing.Settle
 	// slowestDial is the longest gap between one round of dials and the next.
 	slowestDial = 5 * time.Second
-	// Two dials whose answers took lostPacket apart show a loss, since TCP repeats its first packet after a second. None then counts for afterLoss.
-	lostPacket, afterLoss = 750 * time.Millisecond, 2 * timing.Settle
-	// lossyTrial is how long the plain way is given on such a line, before a payment.
-	lossyTrial = 4 * timing.Settle
 	// oneTry is more dials than any one try at evidence presses for.
 	oneTry = 18
 	// These replace slowestDial and MaxOpen while the servers are Awaited. Dials then prove nothing, and may be what keeps them busy.

@@ -289,9 +289,6 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 		return false
 	}
 	r.unmet, r.unanswered = false, time.Time{}
-	if e.Stage == tunnel.ReachedAddress {
-		r.noteAnswer(r.open[i], m.step.Time)
-	}
 	if r.reached == tunnel.ReachedNothing {
 		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began), m.step.Line.RTT)
 		if !r.suspect() { // The path worked just now, so any fault of it begins later.

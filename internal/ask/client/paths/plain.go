@@ -22,31 +22,19 @@ func (m *Machine) PlainUntried(key record.Key) bool {
 		(r.reached > tunnel.ReachedNothing || r.suspect())
 }
 
-// Answering returns when a relay's address took the first and the last of a run of dials. After a loss the first is still to come.
-func (m *Machine) Answering(key record.Key) (since, until time.Time) {
-	r := m.find(key)
-	return r.answeringSince, r.answered
-}
-
-// noteAnswer takes a dial that has connected. A gap of more than two rounds ends the run.
-// So does a sign of loss, since a line that loses this short exchange explains why TLS's long one fails.
-func (r *relay) noteAnswer(d dial, now time.Time) {
-	took := now.Sub(d.began)
-	overtaken := slices.ContainsFunc(r.open, func(o dial) bool { return o.stage == tunnel.ReachedNothing && d.began.Sub(o.began) > lostPacket })
-	switch {
-	case !r.answered.IsZero() && (overtaken || (took-r.answeredIn).Abs() > lostPacket):
-		r.answeringSince, r.lossy = now.Add(afterLoss), true
-	case now.Sub(r.answered) > 2*slowestDial:
-		r.answeringSince = machine.Latest(r.answeringSince, now)
-	}
-	r.answered, r.answeredIn = now, took
-}
-
 // TryPlain dials a relay the plain way. Call it only during a search.
 func (m *Machine) TryPlain(key record.Key) {
 	r := m.find(key)
 	r.plainNext = true
 	m.dial(r, 1, MaxOpen)
+}
+
+// TakesPlain reports whether the connection in use, or the search for one, goes without TLS.
+func (m *Machine) TakesPlain() bool {
+	if m.state == OnRelay {
+		return m.conn.plain
+	}
+	return slices.ContainsFunc(m.relays, func(r *relay) bool { return r.plainNext || !r.plainSince.IsZero() })
 }
 
 // EveryWayFailedAt returns when the plain way will have had its chance too.
@@ -56,8 +44,6 @@ func (m *Machine) EveryWayFailedAt(key record.Key) time.Time {
 		return machine.Never
 	case r == nil || r.plainSince.IsZero():
 		return time.Time{}
-	case r.lossy || m.step.Proxied: // One dial is no fair trial, and a proxy may hide the loss.
-		return r.plainSince.Add(lossyTrial + m.step.Line.Slack)
 	default:
 		return r.plainSince.Add(2*m.roundTrip(r) + LongStall + m.step.Line.Slack)
 	}

@@ -50,10 +50,7 @@ type history struct {
 	froze   bool // one fell silent, and was not closed, while the relay was frozen
 	empties int  // those that were Empty, since one delivered something
 
-	plainSince               time.Time     // when it was first dialled the plain way, if it has been
-	answeringSince, answered time.Time     // see Machine.Answering
-	answeredIn               time.Duration // how long the last of those took
-	lossy                    bool          // those times have shown a loss
+	plainSince time.Time // when it was first dialled the plain way, if it has been
 
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
