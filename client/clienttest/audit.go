@@ -29,6 +29,7 @@ type HomeOutcome struct {
 	Key      record.Key
 	Voucher  *record.Voucher // nil in a check-in
 	From     *Identity       // what a move left
+	Evidence string          // on which it did
 	Identity *Identity       // nil if it failed
 	Took     time.Duration
 	Err      error
@@ -54,7 +55,7 @@ func Audit(cfg *Config, onLookup func(Lookup), onHomeRequest func(HomeOutcome)) 
 		if q.Offer == nil {
 			onHomeRequest(HomeOutcome{Key: q.Identity.Seed.Signer().Key(), Identity: a.Identity, Took: took, Err: err})
 		} else {
-			onHomeRequest(HomeOutcome{Key: q.Offer.Voucher.Key, Voucher: &q.Offer.Voucher, From: q.Identity, Identity: a.Identity, Took: took, Err: err})
+			onHomeRequest(HomeOutcome{Key: q.Offer.Voucher.Key, Voucher: &q.Offer.Voucher, From: q.Identity, Evidence: q.Evidence, Identity: a.Identity, Took: took, Err: err})
 		}
 		shown(a.Identity, a.Shown)
 	}

@@ -232,6 +232,9 @@ func (c *Client) Close() error {
 	c.cancel()
 	c.mu.Unlock()
 	c.wg.Wait()
+	c.mu.Lock()
+	c.shortage.watch(nil, false)
+	c.mu.Unlock()
 	c.tunnel.Close()
 	if c.servers != nil {
 		c.servers.Close()

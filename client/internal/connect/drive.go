@@ -27,6 +27,8 @@ import (
 // Client.step, and all that it calls, runs with the lock held; goroutines take it through update.
 type driver struct {
 	lastUsed usedConn
+	shortage shortageWatch
+	evidence string // see Status
 	machine  *ask.Machine
 	alarm    *time.Timer // fires at the machine's next deadline
 	due      time.Time   // which is this
@@ -125,6 +127,7 @@ func (c *Client) step(event machine.Event) {
 		Voucher: spare != nil, Offered: c.offered() != nil, Private: c.wallet.Private, Lifeline: c.hasLifeline(), OtherLifelines: c.otherLifelines(),
 		Proxied: c.cfg.Proxied, WithoutTLS: c.cfg.WithoutTLS,
 	}
+	now.Starved, now.Dropping = c.shortage.read()
 	actions, next := c.machine.Step(now, event)
 	c.view, c.due = c.machine.View(), next
 	c.lastView.Store(new(c.view))
@@ -133,6 +136,7 @@ func (c *Client) step(event machine.Event) {
 		c.do(action, spare)
 	}
 	c.alarm.Reset(time.Until(next))
+	c.shortage.watch(c.cfg.Host, c.wallet.Identity != nil && !c.view.Sound && !c.view.Dormant)
 	c.needsMoreEffort = c.needsMoreEffort && !c.view.Sound
 	if c.view.Sound {
 		c.refusedSince = time.Time{}
@@ -195,6 +199,10 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Relay: a.Relay, Reason: a.Reason}
 		req.Tickets = c.ticketsFor(spare)
+		if a.Evidence != "" {
+			c.evidence = a.Evidence + " " + c.shortage.String()
+			req.Evidence = c.evidence
+		}
 		c.offer(req)
 		c.start(a.ID, func(ctx context.Context) {
 			req.Avoid = a.Log.Wish(a.From, c.describeLine(ctx), c.clock.Now())

@@ -42,6 +42,9 @@ type Status struct {
 	PuzzleToday time.Duration `json:"puzzle_today_ns"`          // spent on puzzles, to the minute
 	PuzzleCap   time.Duration `json:"puzzle_cap_ns"`            // the most that may be in a day
 
+	// Evidence is what the last decision to pay for a move rested on, in this run. It is for reports of bugs, and its form may change.
+	Evidence string `json:"evidence,omitempty"`
+
 	Spares     int                `json:"spare_vouchers"`
 	ClockError time.Duration      `json:"clock_error_ns,omitempty"`   // how far ahead this machine is, if over a minute
 	SaveError  string             `json:"save_error,omitempty"`       // why the state could not be saved
@@ -106,7 +109,7 @@ func (c *Client) currentStatus() Status {
 	if c.ctx.Err() != nil { // It is closed. Only what it has is still true, and not what it was doing.
 		s = Status{Phase: machine.Idle, PuzzleToday: s.PuzzleToday, PuzzleCap: s.PuzzleCap, Spares: s.Spares, SaveError: s.SaveError, Link: s.Link, Line: s.Line}
 	}
-	s.Invitation, s.Private = c.status.Invitation, c.wallet.Private
+	s.Invitation, s.Private, s.Evidence = c.status.Invitation, c.wallet.Private, c.evidence
 	s.TooOld = c.servers != nil && c.servers.Network().TooOld()
 	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
 		s.ClockError = skew.Round(time.Minute)

@@ -32,6 +32,8 @@ type HomeRequest struct {
 	Relay   record.Key
 	Reason  message.Reason
 	Tickets ticket.Set // for the Identity and the Offer, if that is armed
+	// Evidence is why a move is made. It is only for the record, and is not sent.
+	Evidence string
 }
 
 // ErrStay says that a move was not made, since the home has another relay or is due one.

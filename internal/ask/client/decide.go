@@ -32,6 +32,7 @@ type Evidence struct {
 	Unserved saved.Unserved
 	Trickles bool      // for timing.DoubtBound the relay has carried far less than the line does
 	Excused  time.Time // until then the line was not known to work, or the relay's portal saw a fault too
+	Unfit    time.Time // until then the client was starved, or dropped packets, so no silence that it met is evidence
 	Blamed   bool      // an earlier verdict found it blocked, and the client has been waiting to pay
 	HeldUp   time.Time // when a move last failed, or a puzzle ended
 	Indirect bool      // dials wait for a resolver or a gateway before they leave

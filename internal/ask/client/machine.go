@@ -46,6 +46,8 @@ type Machine struct {
 	offersPlain bool      // see notePlain
 	thinUntil   time.Time // see Evidence.Thinned
 
+	starved, dropped time.Time // when it last was, and when its machine last did: see machine.Now
+
 	look, move machine.Task
 	heldUp     time.Time    // see Evidence
 	settle     machine.Task // asks after a move that brought no home; its After is Never if there is none
@@ -79,6 +81,12 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 	}
 	if !now.Due.IsZero() && m.step.Past(now.Due) {
 		m.noteLateness(now.Time.Sub(now.Due))
+	}
+	if now.Starved {
+		m.starved = now.Time
+	}
+	if now.Dropping {
+		m.dropped = now.Time
 	}
 	m.controls.noteHeard(now.Line)
 	m.take(event)
@@ -310,7 +318,7 @@ func (m *Machine) moveAt() time.Time {
 func (m *Machine) beginMove() {
 	move := machine.Move{ID: m.move.Begin(m.step), Log: m.failures, From: m.home()}
 	if q := m.inquiry; q != nil {
-		move.Relay, move.Reason = q.word.Relay, q.verdict.Reason
+		move.Relay, move.Reason, move.Evidence = q.word.Relay, q.verdict.Reason, q.evidence.Describe(q.verdict.Reason)
 	}
 	m.move.Failure = nil
 	m.step.Do(move)

@@ -22,7 +22,7 @@ func (e Evidence) passedBy() time.Time {
 	if r := e.Relay; r.Punched && r.Introduced.Sub(r.Dialled) > callTrips*e.Line.RTT { // No fact tells of a stall before the portal's run.
 		began = machine.Latest(began, machine.Earliest(e.runBegan(), r.Introduced).Add(e.roundTrip()))
 	}
-	return e.Line.workedFor(timing.Settle, machine.Latest(began, e.Excused))
+	return e.Line.workedFor(timing.Settle, machine.Latest(began, e.Excused, e.Unfit))
 }
 
 // portalExplainsUntil returns how long a busy portal could have been the whole fault. It can stall a connection,

@@ -48,23 +48,29 @@ type promise struct {
 }
 
 var promises = map[string]promise{
-	"nobody waits for ever":                          {3 * time.Second, (*world).anythingHappens},
-	"nor after bad relays in a row":                  {time.Second, (*world).badRelaysInARow},
-	"no relay holds anyone for a minute":             {time.Second, (*world).aRelayPlaysTricks},
-	"nor by saying that it has no room":              {time.Second, (*world).aRelayFeigns},
-	"no portal holds anyone past the bound":          {time.Second, (*world).aPortalNeverSays},
-	"nobody pays while their relay works":            {3 * time.Second, (*world).nothingIsWrong},
-	"nobody pays for a relay's own fault":            {time.Second, (*world).aRelayFails},
-	"nor for a blip that its portal does not see":    {100 * time.Millisecond, (*world).aRelayBlips},
-	"nor for a passing fault of one path":            {time.Second, (*world).aPathFails},
-	"nor for one that follows other faults":          {time.Second, (*world).faultsFollowOneAnother},
-	"nor for a long history of them":                 {400 * time.Millisecond, (*world).aLongHistory},
-	"a relay that the machine cannot dial is left":   {time.Second, (*world).aRouteIsLost},
-	"a bad line costs no voucher and no relay":       {time.Second, (*world).theLineFails},
-	"nor does an outage of the servers":              {time.Second, (*world).serversFail},
-	"a late move is needed, and never lost":          {time.Second, (*world).aMoveIsHeldUp},
-	"whoever has no relay is soon on the lifeline":   {400 * time.Millisecond, (*world).nobodyCanHelp},
-	"on a good line, clear cases take a few seconds": {200 * time.Millisecond, (*world).aClearCase},
+	"nobody waits for ever":                              {3 * time.Second, (*world).anythingHappens},
+	"nor after bad relays in a row":                      {time.Second, (*world).badRelaysInARow},
+	"no relay holds anyone for a minute":                 {time.Second, (*world).aRelayPlaysTricks},
+	"nor by saying that it has no room":                  {time.Second, (*world).aRelayFeigns},
+	"no portal holds anyone past the bound":              {time.Second, (*world).aPortalNeverSays},
+	"nobody pays while their relay works":                {3 * time.Second, (*world).nothingIsWrong},
+	"nobody pays for a relay's own fault":                {time.Second, (*world).aRelayFails},
+	"nor for a blip that its portal does not see":        {100 * time.Millisecond, (*world).aRelayBlips},
+	"nor for a passing fault of one path":                {time.Second, (*world).aPathFails},
+	"nor for one that follows other faults":              {time.Second, (*world).faultsFollowOneAnother},
+	"nor for a long history of them":                     {400 * time.Millisecond, (*world).aLongHistory},
+	"nor on a machine that is starved":                   {time.Second, (*world).theMachineIsStarved},
+	"nor for a relay that is starved":                    {time.Second, (*world).aRelayIsStarved},
+	"nor for a fault on both sides of an outage":         {time.Second, (*world).anOutageSplitsAFault},
+	"nor for a relay that is slow after a fault":         {time.Second, (*world).aRelayIsSlowAfterAFault},
+	"nor while all UDP is late":                          {time.Second, (*world).udpIsLate},
+	"a starved machine is held no longer than the bound": {time.Second, (*world).aStarvedMachineIsBlocked},
+	"a relay that the machine cannot dial is left":       {time.Second, (*world).aRouteIsLost},
+	"a bad line costs no voucher and no relay":           {time.Second, (*world).theLineFails},
+	"nor does an outage of the servers":                  {time.Second, (*world).serversFail},
+	"a late move is needed, and never lost":              {time.Second, (*world).aMoveIsHeldUp},
+	"whoever has no relay is soon on the lifeline":       {400 * time.Millisecond, (*world).nobodyCanHelp},
+	"on a good line, clear cases take a few seconds":     {200 * time.Millisecond, (*world).aClearCase},
 }
 
 // found are the seeds that have shown a fault. Every run tries them.
@@ -77,13 +83,18 @@ var found = map[string][]int{
 
 // brokenIn returns the story of one world if that breaks a promise, or "".
 func (p promise) brokenIn(seed int, planted flaw) string {
+	return p.brokenOn([]kinds.Kind{kinds.TCP, kinds.UDP}, seed, planted)
+}
+
+// brokenOn is brokenIn, with a first relay on one of some carriers.
+func (p promise) brokenOn(carriers []kinds.Kind, seed int, planted flaw) string {
 	w := newWorld(uint64(seed))
 	w.flaw, w.rtt = planted, 50*time.Millisecond+w.upTo(pick(w, p.longestRTT/8, p.longestRTT))
 	if state := pick(w, "", works, works, blocked, empty, full); state != "" {
 		w.addLifeline(state)
 	}
 	w.clockDoubt = pick(w, 0, w.rtt)
-	wrong := p.schedule(w, w.know(pick(w, kinds.TCP, kinds.UDP)))
+	wrong := p.schedule(w, w.know(pick(w, carriers...)))
 	if wrong == "" {
 		return ""
 	}
@@ -159,6 +170,7 @@ const (
 	busyPortalsAreIgnored   flaw = "the client overlooks that a portal turns people away"
 	oneFailureIsEnough      flaw = "the client takes one failure for many"
 	noFaultPasses           flaw = "the client does not wait for a fault of its own path to pass"
+	shortagesAreIgnored     flaw = "the client overlooks that it is starved, or drops packets"
 	doubtHasNoBound         flaw = "the client waits for evidence for ever"
 	restartsForget          flaw = "the client forgets at a restart how long it has waited"
 	offersAreForgotten      flaw = "the client does not ask after a move that it gave up"
@@ -209,6 +221,7 @@ func TestPlantedFlawsAreCaught(t *testing.T) {
 		gapsAreIgnored:          "nor for a blip that its portal does not see",
 		busyPortalsAreIgnored:   "nobody pays for a relay's own fault",
 		noFaultPasses:           "nor for a passing fault of one path",
+		shortagesAreIgnored:     "nor on a machine that is starved",
 		doubtHasNoBound:         "no portal holds anyone past the bound",
 		restartsForget:          "no relay holds anyone for a minute",
 		offersAreForgotten:      "a late move is needed, and never lost",

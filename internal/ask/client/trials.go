@@ -54,7 +54,7 @@ func (e Evidence) tally() tally {
 		t.wait = e.dialTime() // No kernel answers for it, and it may be busy.
 		t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-t.wait))
 	}
-	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Now.Time.Add(-timing.EvidenceLife))
+	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Unfit, e.Now.Time.Add(-timing.EvidenceLife))
 	trials := slices.DeleteFunc(slices.Clone(e.Line.Trials), func(k Trial) bool { return k.Sent.Before(from) })
 
 	first := e.Relay.Dialled // One blip that hid from the portal would have to explain all since this.

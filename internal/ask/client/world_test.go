@@ -45,6 +45,7 @@ type world struct {
 	noRoute      bool          // the machine lacks the family of the first relay's address, so dials of that fail at once
 	resolver     string        // if set, each dial of a relay first asks one that works, is dead, or refuses
 	dropsUDP     bool          // its queue is full, and only TCP gets through
+	udpLag       time.Duration // is added to each round trip over UDP, and to none over TCP
 	gatewayWakes time.Time     // until then it stands still, and its kernel keeps what comes
 	holeLag      time.Duration // if set, the datagram that opens a hole comes so long after its receipt, even in a block
 	muteGateways bool          // the first line.Pings of them ignore pings
@@ -81,6 +82,8 @@ type world struct {
 	pausedUntil time.Time
 	lateness    time.Duration // of every timer
 	dialsWake   time.Time     // until then no dial of a relay gets a processor
+	starved     bool          // its meter says so
+	dropping    bool          // likewise
 	launches    int
 	reading     line.Reading
 	clockDoubt  time.Duration // half the width of its span of the network's time; zero if it has none
@@ -234,6 +237,7 @@ func (w *world) stepTunnel() {
 func (w *world) step(e machine.Event) {
 	now := machine.Now{Time: w.now, Date: w.now, Due: w.due, Line: w.reading, Voucher: w.vouchers > 0, Offered: w.offered, Private: w.private, Lifeline: w.lifeline != nil}
 	now.Proxied, now.WithoutTLS = w.earlyProxy && !w.unknownProxy, w.agreed
+	now.Starved, now.Dropping = w.starved && w.flaw != shortagesAreIgnored, w.dropping && w.flaw != shortagesAreIgnored
 	if w.clockDoubt > 0 {
 		now.Clock = timebound.Span{Earliest: w.now.Add(-w.clockDoubt), Latest: w.now.Add(w.clockDoubt)}
 	}
@@ -394,6 +398,9 @@ func (w *world) exchange(id machine.ID, r *relay, f flight, answered func()) {
 		if r != nil {
 			wakes, further = r.wakes, r.further
 		}
+		if f == datagrams {
+			further += w.udpLag
+		}
 		if f != syn && wakes.After(w.now) {
 			w.later(wakes.Sub(w.now)+further, answer)
 		} else if further > 0 {
@@ -492,6 +499,8 @@ func (w *world) dial(id machine.ID, r *relay) {
 			w.step(machine.Reached{ID: id, Stage: tunnel.ReachedAddress})
 		}
 		switch {
+		case overUDP && w.udpLag > 0: // Its later flights would be lost in the noise of any other world.
+			w.exchange(id, r, datagrams, greeted)
 		case overUDP:
 			greeted()
 		case overTLS && w.stopsTLS:
@@ -532,6 +541,7 @@ func (w *world) carry(c *conn) {
 			lateAfter, passes = w.patience, passes && c.State == tunnel.Up
 		}
 		lineFails := w.offline || w.unroutable(r) || w.random.Float64() > math.Pow(1-w.loss, 2) || w.dropsUDP && kinds.Kind(r.Contact.Carrier).OverUDP()
+		lineFails = lineFails || kinds.Kind(r.Contact.Carrier).OverUDP() && w.now.Sub(c.heard) < w.udpLag
 		switch silence := w.now.Sub(c.heard); {
 		case bytes == 0 && c.Answered && c.Owed == 0:
 			c.heard = w.now

@@ -262,8 +262,9 @@ type Redeemed struct {
 	Client     Member
 	Start, End time.Time
 	Identity   Key
-	Voucher    Ref `json:",omitempty"` // none for a check-in
-	From       Key `json:",omitempty"` // the identity that a mover left
+	Voucher    Ref    `json:",omitempty"` // none for a check-in
+	From       Key    `json:",omitempty"` // the identity that a mover left
+	Evidence   string `json:",omitempty"` // on which it did
 	// Unknown means that no home was given: in a check-in, that the council knew of no such identity.
 	Unknown bool `json:",omitempty"`
 	// Unheard means that a move failed without the council's having declined it or put it off.

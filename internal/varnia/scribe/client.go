@@ -72,7 +72,7 @@ func (c Client) HomeRequest(homeRequest clienttest.HomeOutcome) {
 		e.Voucher = c.Log.Intern(wire.Marshal(homeRequest.Voucher))
 	}
 	if homeRequest.From != nil {
-		e.From = keyOf(homeRequest.From)
+		e.From, e.Evidence = keyOf(homeRequest.From), homeRequest.Evidence
 	}
 	switch {
 	case homeRequest.Err == nil:

@@ -64,11 +64,12 @@ type (
 	Survey struct{}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
 	Move struct {
-		ID     ID
-		Relay  record.Key // see message.Move
-		Reason message.Reason
-		Log    reach.Log // without this move
-		From   reach.Home
+		ID       ID
+		Relay    record.Key // see message.Move
+		Reason   message.Reason
+		Log      reach.Log // without this move
+		From     reach.Home
+		Evidence string // for the record; empty for a newcomer
 	}
 	// Settle asks whether an earlier move was made after all. It ends in [Moved], or else
 	// in [Done], which has no Failure if the answer is no.

@@ -23,6 +23,8 @@ type Now struct {
 	Clock timebound.Span // what is certain of that
 	Due   time.Time      // the next that the last step returned, or zero
 	Line  line.Reading
+	// Since the last step the process has been short of processors, or its machine has dropped packets for lack of room.
+	Starved, Dropping bool
 
 	Voucher        bool // the wallet has a valid one
 	Offered        bool // one has been sent in a move, and may have been spent

@@ -24,6 +24,10 @@ const (
 	TurnedAway            // the relay or its portal had no room
 )
 
+func (h How) String() string {
+	return [...]string{"silent", "unproven", "unusable", "unsent", "swallowed", "empty", "cut", "refused"}[h]
+}
+
 // Stalled reports whether a connection failed, and not a dial.
 func (h How) Stalled() bool { return h == Empty || h == Cut }
 

@@ -1,0 +1,50 @@
+package connect
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// A shortageWatch reads the host's meter while a relay is in doubt. At other times that would only cost a phone its battery.
+type shortageWatch struct {
+	meter        *host.Meter // nil unless it is watching
+	close        func()
+	opened, last time.Time // by host.Steady
+}
+
+// watch starts or stops it.
+func (w *shortageWatch) watch(h *host.Host, on bool) {
+	switch {
+	case on && w.meter == nil:
+		w.meter, w.close = h.OpenMeter()
+		w.opened = host.Steady()
+		w.last = w.opened
+	case !on && w.meter != nil:
+		w.close()
+		w.meter = nil
+	}
+}
+
+// read returns machine.Now's Starved and Dropping. Steps may be close together, so it judges by a longer period than that since the last.
+func (w *shortageWatch) read() (starved, dropping bool) {
+	if w.meter == nil {
+		return false, false
+	}
+	now := host.Steady()
+	fresh := w.meter.Between(w.last, now)
+	lately := w.meter.Between(now.Add(-max(fresh.Period, timing.MaxGap)), now)
+	w.last = now
+	return fresh.Lost > 0 && lately.Starved(), lately.Drops > 0
+}
+
+// String is for the record of a payment.
+func (w *shortageWatch) String() string {
+	var s host.Shortage
+	if w.meter != nil {
+		s = w.meter.Between(w.opened, w.last)
+	}
+	return fmt.Sprintf("metered=%v lost=%v drops=%d", s.Period.Round(10*time.Millisecond), s.Lost.Round(10*time.Millisecond), s.Drops)
+}

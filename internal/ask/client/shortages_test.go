@@ -1,0 +1,109 @@
+package client_test
+
+// In these schedules a party runs badly, and the relay is sound.
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/timing"
+)
+
+// stutter calls stall again and again for some time, with short runs between. Each is of 0.1 to 4 s.
+func (w *world) stutter(lasts time.Duration, stall func(time.Duration)) {
+	longest, runs := pick(w, 300*time.Millisecond, time.Second, 3900*time.Millisecond), pick(w, 20*time.Millisecond, 300*time.Millisecond)
+	for end := w.now.Add(lasts); w.now.Before(end); w.run(5*time.Millisecond + w.upTo(runs)) {
+		d := 100*time.Millisecond + w.upTo(longest)
+		stall(d)
+		w.run(d)
+	}
+}
+
+// Bug 2963. The client stalls, or its queues are full, or both. Its datagrams may be lost all the while, as its TCP gets through.
+func (w *world) theMachineIsStarved(*relay) string {
+	return w.passingFaults(func(*relay) bool {
+		w.starved = w.random.IntN(3) > 0
+		w.dropsUDP = !w.starved || w.random.IntN(3) > 0
+		w.dropping = w.dropsUDP && (!w.starved || w.random.IntN(2) == 0) // Only Linux tells of drops.
+		w.say("  the machine is starved: %v, and loses UDP: %v", w.starved, w.dropsUDP)
+		stalls := w.starved && w.random.IntN(2) == 0
+		w.stutter(w.upTo(pick(w, 20*time.Second, 3*time.Minute)), func(d time.Duration) {
+			if stalls {
+				w.pausedUntil = w.now.Add(d)
+			}
+		})
+		w.dropsUDP = false
+		w.stepTunnel() // A real meter remembers until it is read.
+		w.starved, w.dropping = false, false
+		return false
+	})
+}
+
+func (w *world) aStarvedMachineIsBlocked(r *relay) string {
+	w.starved, w.dropping = true, w.random.IntN(2) == 0
+	w.set(r, pick(w, blocked, swallows, empty))
+	w.launch()
+	if w.run(timing.DoubtBound); w.paid > 0 {
+		return w.wasted(false)
+	}
+	return w.backWithin(30*time.Second + 20*w.rtt)
+}
+
+// Bug 4200. The relay stalls, and its socket may lose all of this client's dials. It says so about once a second.
+func (w *world) aRelayIsStarved(*relay) string {
+	return w.passingFaults(func(r *relay) bool {
+		w.set(r, pick(w, works, blocked))
+		w.say("  %s is starved, and %s", r.name, r.state)
+		var told time.Time
+		w.stutter(w.upTo(pick(w, 20*time.Second, 3*time.Minute)), func(d time.Duration) {
+			if r.wakes = w.now.Add(d); r.wakes.Sub(told) >= time.Second {
+				told = r.wakes
+				w.after(d, func() { w.observe(r.portal, liveness.Strained{Relay: r.Key, Drops: true}) })
+			}
+		})
+		w.set(r, works)
+		return true // Whether it keeps its seat is for the portal's tests.
+	})
+}
+
+// Bug 4413. The path fails while the line works for under timing.Settle in all.
+func (w *world) anOutageSplitsAFault(*relay) string {
+	return w.passingFaults(func(r *relay) bool {
+		fault := timing.Settle - w.upTo(pick(w, 500*time.Millisecond, 3*time.Second))
+		before := w.upTo(fault)
+		w.set(r, blocked)
+		w.run(before)
+		w.offline = true
+		w.say("  the line is down")
+		w.run(time.Second + w.upTo(pick(w, 3*time.Second, 8*time.Second)))
+		w.offline = false
+		w.say("  the line is back")
+		w.run(fault - before)
+		w.set(r, works)
+		return false
+	})
+}
+
+// Bug 4414. After a fault of nearly timing.Settle, the relay's answers take longer than they did.
+func (w *world) aRelayIsSlowAfterAFault(*relay) string {
+	return w.passingFaults(func(r *relay) bool {
+		w.set(r, blocked)
+		w.run(timing.Settle - w.upTo(pick(w, 100*time.Millisecond, time.Second)))
+		w.set(r, works)
+		r.further = w.upTo(400 * time.Millisecond)
+		w.run(timing.Settle)
+		r.further = 0
+		return false
+	})
+}
+
+// The whole of a machine's UDP waits in a queue that its TCP does not, and no meter shows it.
+func (w *world) udpIsLate(*relay) string {
+	return w.passingFaults(func(*relay) bool {
+		w.udpLag = w.upTo(timing.Settle)
+		w.say("  UDP is %v late", w.udpLag)
+		w.run(w.upTo(time.Minute))
+		w.udpLag = 0
+		return false
+	})
+}
