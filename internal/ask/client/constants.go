@@ -28,6 +28,8 @@ const (
 const (
 	// controlEvery is the longest from one control to the next while a steady line is needed, if that has been answered.
 	controlEvery = 500 * time.Millisecond
+	// unwatched is the longest between two answers in which the line is taken to have worked, while controls are few. The last two trials are that far apart.
+	unwatched = factLead - timing.Beat
 	// slowestControl is the longest that the usual round trip may be on a steady line. A queue that deep loses dials.
 	slowestControl = 4 * time.Second
 	// fastestControl is the least that the usual round trip is taken to be.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/ask/client/paths"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -68,9 +69,17 @@ func (e Evidence) roundTrip() time.Duration {
 	return e.Relay.Saved.RoundTrip(max(e.Line.RTT, e.Now.Line.RTT))
 }
 
-// dialTime is how long a dial may take, if it needs more than the relay's kernel to answer.
-func (e Evidence) dialTime() time.Duration {
+// answerTime is how long a dial's first answer may take. The path may have become slower since it was measured.
+func (e Evidence) answerTime() time.Duration {
 	return 2*e.roundTrip() + paths.PortalLeg + 2*e.Relay.Lag
+}
+
+// dialTime is how long a whole dial may take. A disguise as TLS takes two round trips of its own.
+func (e Evidence) dialTime() time.Duration {
+	if kind := kinds.Kind(e.Relay.Saved.Contact.Carrier); kind == kinds.TLS || kind == kinds.Web {
+		return e.answerTime() + 2*e.roundTrip()
+	}
+	return e.answerTime()
 }
 
 // pastTheRelay reports whether an attempt failed where a slow or full portal could be why.

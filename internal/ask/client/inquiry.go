@@ -157,6 +157,9 @@ func (m *Machine) weigh() []machine.Rule {
 	if m.paths.Untested() && q.carrying() {
 		rules = append(rules, machine.Rule{At: m.step.Time, Do: m.paths.Test})
 	}
+	if m.controls.ID != 0 && m.controls.open.sparse && m.paths.HasLifeline() { // What that delivers meanwhile shows the line, if the control is late.
+		rules = append(rules, machine.Rule{At: m.step.Time.Add(unwatched / 2)})
+	}
 	if !m.step.Past(q.verdict.At) {
 		rules = append(rules, machine.Rule{At: q.verdict.At})
 	}

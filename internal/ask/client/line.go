@@ -12,7 +12,7 @@ import (
 
 // A silent relay and a silent line look alike. So while its relay fails, the client sends controls
 // over the same line: pings, to a gateway or through the lifeline. A relay that answers nothing takes
-// only a few, which leave with its dials. Any other takes one after another.
+// about one a second, some of which leave with its dials. Any other takes one after another.
 
 // Line is what the controls show of the client's own line.
 type Line struct {
@@ -49,10 +49,11 @@ type control struct {
 	trips    int // 1 for a ping, and 2 for the handshakes with a gateway
 	lifeline bool
 	failed   bool
-	sparse   bool // the relay was to be judged by trials
-	dials    int  // the weight of those that left with it
-	crossed  bool // the line has worked in this inquiry: the last control was answered, or the first round trip of this one
-	// Other answers came from beyond the border while it was open, from the first to the last of these, and under slowestControl apart.
+	sparse   bool      // the relay was to be judged by trials
+	dials    int       // the weight of those that left with it
+	crossed  bool      // the line has worked in this inquiry: the last control was answered, or the first round trip of this one
+	since    time.Time // if it is an inquiry's first, the fault's time to pass had begun no sooner
+	// Other answers came from beyond the border while it was open, from the first to the last of these, and never unwatched apart.
 	firstOther, lastOther time.Time
 }
 
@@ -74,7 +75,7 @@ func (c *controls) noteOther(now time.Time) {
 		}
 	}
 	if k := &c.open; c.ID != 0 && k.sparse {
-		if now.Sub(k.lastOther) >= slowestControl {
+		if now.Sub(k.lastOther) > unwatched {
 			k.firstOther = now
 		}
 		k.lastOther = now
@@ -169,25 +170,28 @@ func (c *controls) lapses(usual time.Duration) (list []lapse, resumed time.Time)
 			back = ended
 		}
 		// It was then the server that failed, as one does in a wave.
-		covered := ended.Sub(k.lastOther) < slowestControl
+		covered := ended.Sub(k.lastOther) <= unwatched
 		if first := k.firstOther.Add(-usual); covered && (k.failed || first.Before(back)) {
 			back = first
 		}
 		if back.Sub(k.sent) > paths.LongStall {
 			resumed = back
 		}
-		// A gateway is that slow in a wave, and an outage that short can fall between two trials anyway.
-		excused := k.sparse && k.crossed && back.Sub(k.sent) <= slowestControl && (covered || !k.failed)
+		from = machine.Latest(from, k.since)
+		// A control that is a little late shows the line no worse than the gaps between them do.
+		watched := machine.Latest(back, k.sent).Sub(from) <= unwatched
+		excused := k.sparse && k.crossed && watched && (covered || !k.failed)
 		switch {
 		case !k.prompt(usual) && !excused:
-			list = append(list, lapse{from, machine.Latest(back, k.sent)})
+			resumed = machine.Latest(back, k.sent)
+			list = append(list, lapse{from, resumed})
 		case down:
+			resumed = k.sent
+			list = append(list, lapse{from, resumed})
+		case !from.IsZero() && k.sent.Sub(from) > unwatched:
 			list = append(list, lapse{from, k.sent})
 		}
 		from, down = ended, k.failed && !covered
-	}
-	if len(list) > 0 {
-		resumed = machine.Latest(resumed, list[len(list)-1].to)
 	}
 	return list, resumed
 }
@@ -208,6 +212,9 @@ func (m *Machine) sendControl() {
 	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != (c.Failure != nil) // Each failure turns to the other.
 	crossed := c.Failure == nil && !c.open.sent.Before(q.began) && q.opened || c.other.After(q.began) && m.step.Time.Sub(c.other) < slowestControl
 	c.open = control{sent: m.step.Time, trips: 1, lifeline: lifeline, sparse: q.evidence.silent(), crossed: crossed}
+	if len(c.done) == 0 || c.done[len(c.done)-1].sent.Before(q.began) {
+		c.open.since = q.excused
+	}
 	id := c.Begin(m.step)
 	if !lifeline && (!q.opened || c.Failure != nil) {
 		c.open.trips = 2
@@ -245,9 +252,11 @@ func (m *Machine) controlAt() time.Time {
 	case !m.gathering():
 		return machine.Never
 	case q.verdict.Lacks == Trials && c.Failure == nil && !q.evidence.Indirect:
-		return machine.Latest(c.At(), m.trialAt())
+		return machine.Latest(c.At(), machine.Earliest(m.trialAt(), m.watchAt()))
 	case q.verdict.Lacks == Trials && c.Failure == nil && q.evidence.dialsLeaving(m.step.Time, m.step.Time) > 0 && c.open.sent.Before(m.step.Time):
 		return c.At()
+	case q.verdict.Lacks == Trials && c.Failure == nil:
+		return machine.Latest(c.At(), m.watchAt())
 	case sparse && q.verdict.Lacks != AWord && !l.Until.IsZero() && c.Failure == nil:
 		return machine.Never
 	case sparse:
@@ -260,6 +269,19 @@ func (m *Machine) controlAt() time.Time {
 		next = machine.Latest(last, c.open.sent.Add(l.RTT)) // Its answer is all that will be lacking.
 	}
 	return machine.Latest(soonest, next)
+}
+
+// watchAt returns when a control is due between trials, so that an outage of the line is not taken for part of a fault's time to pass.
+func (m *Machine) watchAt() time.Time {
+	k, e := m.controls.open, m.inquiry.evidence
+	answered, gap := k.sent.Add(k.took), machine.Never.Sub(m.step.Time)
+	if !e.Indirect {
+		gap = m.trialAt().Sub(answered)
+	}
+	if gap <= unwatched || !answered.Before(e.passedBy()) {
+		return machine.Never
+	}
+	return answered.Add(min(unwatched-timing.Beat, gap/2))
 }
 
 // giveUpAt returns when a ping will be of no use. Handshakes go on, since questions need them too.
@@ -279,7 +301,7 @@ func (m *Machine) controlEnded(f *machine.Failure) {
 	c, now := &m.controls, m.step.Time
 	c.open.took, c.open.failed = now.Sub(c.open.sent), f != nil
 	if e := m.inquiry.evidence; c.open.trips == 1 && c.open.sparse {
-		c.open.dials = e.dialsLeaving(c.open.sent, c.open.sent.Add(e.Line.RTT/2))
+		c.open.dials = e.dialsLeaving(c.open.sent, c.open.sent.Add(e.trialSpan()))
 	}
 	if n := len(c.done); n > 0 && now.Sub(c.done[n-1].sent)-c.done[n-1].took > controlLife {
 		c.done = slices.DeleteFunc(c.done[n-1:], func(k control) bool { return !k.failed }) // The line may have been down ever since.

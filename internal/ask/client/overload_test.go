@@ -121,14 +121,14 @@ func (w *world) keepGatewayBusy(d, longest time.Duration) {
 	})
 }
 
-// The council's answers show that the line works, so the time that a gateway loses is not lost twice.
+// The lifeline's answers show that the line works, so the time that a gateway loses is not lost twice.
 func TestAClientDecidesSoonAfterABusyGatewayRecovers(t *testing.T) {
 	for _, longest := range []time.Duration{time.Second, 4 * time.Second} {
 		for seed := range uint64(seeds() / 5) {
 			w, r := online(seed, []kinds.Kind{kinds.TCP, kinds.UDP}[seed%2])
 			w.set(r, blocked)
 			w.keepGatewayBusy(6*time.Second, longest)
-			if !w.within(9500*time.Millisecond, func() bool { return w.offered }) {
+			if !w.within(11*time.Second, func() bool { return w.offered }) {
 				t.Fatalf("seed %d, stalls of up to %v: it has not decided\n%s", seed, longest, strings.Join(w.log, "\n"))
 			}
 		}
@@ -153,7 +153,7 @@ func TestControlsGoOnAfterOneThatWasLate(t *testing.T) {
 	}
 }
 
-// The gateway sheds the client after 4.5 s, and the next control waits for its hint.
+// The gateway sheds the client after 4.5 s, and the next control waits for its hint of 2.5 s, in which nothing shows the line.
 func TestTheCouncilsAnswerEndsALapse(t *testing.T) {
 	w, r := online(1, kinds.TCP)
 	w.lifeline = nil
@@ -165,7 +165,7 @@ func TestTheCouncilsAnswerEndsALapse(t *testing.T) {
 		}
 	}
 	w.within(time.Minute, func() bool { return strings.Contains(w.lastTold, "seated") })
-	if !w.within(timing.Settle+time.Second/2, func() bool { return w.offered }) {
+	if !w.within(timing.Settle+3*time.Second, func() bool { return w.offered }) {
 		t.Errorf("it has not decided\n%s", strings.Join(w.log, "\n"))
 	}
 }

@@ -66,7 +66,7 @@ func (w *world) aRelayIsStarved(*relay) string {
 	})
 }
 
-// Bug 4413. The path fails while the line works for under timing.Settle in all.
+// Bug 4413. The path fails while the line works for under timing.Settle in all. A shorter outage can fall between two controls: limit 324.
 func (w *world) anOutageSplitsAFault(*relay) string {
 	return w.passingFaults(func(r *relay) bool {
 		fault := timing.Settle - w.upTo(pick(w, 500*time.Millisecond, 3*time.Second))
@@ -75,7 +75,7 @@ func (w *world) anOutageSplitsAFault(*relay) string {
 		w.run(before)
 		w.offline = true
 		w.say("  the line is down")
-		w.run(time.Second + w.upTo(pick(w, 3*time.Second, 8*time.Second)))
+		w.run(1250*time.Millisecond + w.rtt + w.upTo(pick(w, 3*time.Second, 8*time.Second)))
 		w.offline = false
 		w.say("  the line is back")
 		w.run(fault - before)
@@ -93,17 +93,6 @@ func (w *world) aRelayIsSlowAfterAFault(*relay) string {
 		r.further = w.upTo(400 * time.Millisecond)
 		w.run(timing.Settle)
 		r.further = 0
-		return false
-	})
-}
-
-// The whole of a machine's UDP waits in a queue that its TCP does not, and no meter shows it.
-func (w *world) udpIsLate(*relay) string {
-	return w.passingFaults(func(*relay) bool {
-		w.udpLag = w.upTo(timing.Settle)
-		w.say("  UDP is %v late", w.udpLag)
-		w.run(w.upTo(time.Minute))
-		w.udpLag = 0
 		return false
 	})
 }

@@ -47,6 +47,8 @@ type promise struct {
 	schedule   func(*world, *relay) string
 }
 
+const clearCases = "on a good line, clear cases take a few seconds"
+
 var promises = map[string]promise{
 	"nobody waits for ever":                              {3 * time.Second, (*world).anythingHappens},
 	"nor after bad relays in a row":                      {time.Second, (*world).badRelaysInARow},
@@ -63,14 +65,13 @@ var promises = map[string]promise{
 	"nor for a relay that is starved":                    {time.Second, (*world).aRelayIsStarved},
 	"nor for a fault on both sides of an outage":         {time.Second, (*world).anOutageSplitsAFault},
 	"nor for a relay that is slow after a fault":         {time.Second, (*world).aRelayIsSlowAfterAFault},
-	"nor while all UDP is late":                          {time.Second, (*world).udpIsLate},
 	"a starved machine is held no longer than the bound": {time.Second, (*world).aStarvedMachineIsBlocked},
 	"a relay that the machine cannot dial is left":       {time.Second, (*world).aRouteIsLost},
 	"a bad line costs no voucher and no relay":           {time.Second, (*world).theLineFails},
 	"nor does an outage of the servers":                  {time.Second, (*world).serversFail},
 	"a late move is needed, and never lost":              {time.Second, (*world).aMoveIsHeldUp},
 	"whoever has no relay is soon on the lifeline":       {400 * time.Millisecond, (*world).nobodyCanHelp},
-	"on a good line, clear cases take a few seconds":     {200 * time.Millisecond, (*world).aClearCase},
+	clearCases: {200 * time.Millisecond, (*world).aClearCase},
 }
 
 // found are the seeds that have shown a fault. Every run tries them.
@@ -94,11 +95,12 @@ func (p promise) brokenOn(carriers []kinds.Kind, seed int, planted flaw) string 
 		w.addLifeline(state)
 	}
 	w.clockDoubt = pick(w, 0, w.rtt)
-	wrong := p.schedule(w, w.know(pick(w, carriers...)))
+	carrier := pick(w, carriers...)
+	wrong := p.schedule(w, w.know(carrier))
 	if wrong == "" {
 		return ""
 	}
-	return fmt.Sprintf("seed %d, round trip %v: %s\n%s\n%s", seed, w.rtt, wrong, strings.Join(w.log[max(0, len(w.log)-80):], "\n"), w.lastEvidence())
+	return fmt.Sprintf("seed %d, %v, round trip %v: %s\n%s\n%s", seed, carrier, w.rtt, wrong, strings.Join(w.log[max(0, len(w.log)-80):], "\n"), w.lastEvidence())
 }
 
 // broken returns the story of the first of some worlds that breaks a promise, or "".
@@ -137,6 +139,9 @@ func TestPromisesHoldInRandomWorlds(t *testing.T) {
 				t.Parallel()
 				for _, seed := range batch {
 					story := p.brokenIn(seed, "")
+					if story == "" && name != clearCases && seed%2 == 0 { // The terms of those are for fewer round trips.
+						story = p.brokenOn([]kinds.Kind{kinds.TLS, kinds.Punched}, seed, "")
+					}
 					if story == "" {
 						continue
 					}

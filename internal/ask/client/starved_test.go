@@ -28,7 +28,7 @@ func paidAtStarvedRelays(worlds int, losesPackets bool) (paid int) {
 			}
 			w.run(stall)
 			w.set(r, works)
-			w.observe(r.portal, liveness.Strained{Relay: r.Key})
+			w.observe(r.portal, liveness.Strained{Relay: r.Key, Drops: losesPackets})
 		}
 		w.run(2 * timing.Settle)
 		paid += w.paid

@@ -77,6 +77,9 @@ func (e Evidence) steadyFor(failures []failure) (d time.Duration) {
 	if e.Relay.OverUDP && !e.Relay.Gained.IsZero() {
 		d += paths.LongStall / 2 // At its cap on rate it takes several turns over each stage.
 	}
+	if !e.Relay.Gained.IsZero() {
+		d += 2 * e.Relay.Lag // On tls it takes two flights to get further.
+	}
 	return d
 }
 

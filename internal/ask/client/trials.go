@@ -26,10 +26,18 @@ func (e Evidence) dialsLeaving(from, to time.Time) (weight int) {
 	return min(weight, trialWeight)
 }
 
+// trialSpan is how long after a control its dials may leave. Those that wait for an answer cannot be timed, and may find a control on its way.
+func (e Evidence) trialSpan() time.Duration {
+	if e.Indirect {
+		return e.Line.RTT
+	}
+	return e.Line.RTT / 2
+}
+
 // triedAt returns when the first of a trial's dials was tried.
 func (e Evidence) triedAt(k Trial) (first time.Time) {
 	for _, a := range e.Relay.Attempts {
-		ofIt := !a.Began.Before(k.Sent) && !a.Began.After(k.Sent.Add(e.Line.RTT/2))
+		ofIt := !a.Began.Before(k.Sent) && !a.Began.After(k.Sent.Add(e.trialSpan()))
 		if tried := machine.Latest(k.Sent, a.Tried); ofIt && (first.IsZero() || tried.Before(first)) {
 			first = tried
 		}
@@ -49,9 +57,9 @@ type tally struct {
 }
 
 func (e Evidence) tally() tally {
-	t := tally{passed: e.passedBy(), wait: e.roundTrip() + e.roundTrip()/16}
+	t := tally{passed: e.passedBy(), wait: e.answerTime()}
 	if e.Relay.OverUDP || slices.ContainsFunc(e.Relay.Attempts, func(a paths.Attempt) bool { return a.How == paths.Unproven }) {
-		t.wait = e.dialTime() // No kernel answers for it, and it may be busy.
+		// No kernel answers for it, and it may be busy.
 		t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-t.wait))
 	}
 	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Unfit, e.Now.Time.Add(-timing.EvidenceLife))

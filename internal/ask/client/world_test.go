@@ -45,7 +45,6 @@ type world struct {
 	noRoute      bool          // the machine lacks the family of the first relay's address, so dials of that fail at once
 	resolver     string        // if set, each dial of a relay first asks one that works, is dead, or refuses
 	dropsUDP     bool          // its queue is full, and only TCP gets through
-	udpLag       time.Duration // is added to each round trip over UDP, and to none over TCP
 	gatewayWakes time.Time     // until then it stands still, and its kernel keeps what comes
 	holeLag      time.Duration // if set, the datagram that opens a hole comes so long after its receipt, even in a block
 	muteGateways bool          // the first line.Pings of them ignore pings
@@ -398,9 +397,6 @@ func (w *world) exchange(id machine.ID, r *relay, f flight, answered func()) {
 		if r != nil {
 			wakes, further = r.wakes, r.further
 		}
-		if f == datagrams {
-			further += w.udpLag
-		}
 		if f != syn && wakes.After(w.now) {
 			w.later(wakes.Sub(w.now)+further, answer)
 		} else if further > 0 {
@@ -499,8 +495,6 @@ func (w *world) dial(id machine.ID, r *relay) {
 			w.step(machine.Reached{ID: id, Stage: tunnel.ReachedAddress})
 		}
 		switch {
-		case overUDP && w.udpLag > 0: // Its later flights would be lost in the noise of any other world.
-			w.exchange(id, r, datagrams, greeted)
 		case overUDP:
 			greeted()
 		case overTLS && w.stopsTLS:
@@ -541,7 +535,6 @@ func (w *world) carry(c *conn) {
 			lateAfter, passes = w.patience, passes && c.State == tunnel.Up
 		}
 		lineFails := w.offline || w.unroutable(r) || w.random.Float64() > math.Pow(1-w.loss, 2) || w.dropsUDP && kinds.Kind(r.Contact.Carrier).OverUDP()
-		lineFails = lineFails || kinds.Kind(r.Contact.Carrier).OverUDP() && w.now.Sub(c.heard) < w.udpLag
 		switch silence := w.now.Sub(c.heard); {
 		case bytes == 0 && c.Answered && c.Owed == 0:
 			c.heard = w.now

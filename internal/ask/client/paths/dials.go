@@ -290,6 +290,7 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 	}
 	r.unmet, r.unanswered = false, time.Time{}
 	if r.reached == tunnel.ReachedNothing {
+		r.lag = min(max(r.lag, m.step.Time.Sub(r.open[i].began)-m.roundTrip(r)), mostLag) // Each of its later flights may be as late.
 		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began), m.step.Line.RTT)
 		if !r.suspect() { // The path worked just now, so any fault of it begins later.
 			r.lost = m.step.Time

@@ -104,7 +104,7 @@ type Record struct {
 	Unanswered time.Time     // since when no dial has had any answer, whether or not it is suspect
 	Introduced time.Time     // when a relay behind NAT first opened a hole for one; zero if it has not
 	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
-	Lag        time.Duration // how much later than its receipts the datagrams of a relay behind NAT have come
+	Lag        time.Duration // how late its first answer came, or behind NAT how much later than its receipts its datagrams have
 	Saved      saved.Relay
 	Connected  bool // its last connection is still open
 	OverUDP    bool
