@@ -5,6 +5,7 @@ package host
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 // deferPortChoice has no equivalent outside Linux.
@@ -19,3 +20,6 @@ func limitUnsent(*net.TCPConn, int) bool { return false }
 
 // resetOnClose is left to the caller outside Linux, once the socket has connected.
 func resetOnClose(_, _ string, _ syscall.RawConn) error { return nil }
+
+// Acknowledged cannot tell outside Linux.
+func Acknowledged(net.Conn) (trip time.Duration, all bool) { return 0, false }

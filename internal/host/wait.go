@@ -58,3 +58,18 @@ func (n *Notifier) Notify() {
 		n.c = nil
 	}
 }
+
+// KeepSaved calls save after each signal on unsaved, and then rests for as long as that returns.
+// When ctx ends it saves once more, if a signal is waiting.
+func KeepSaved(ctx context.Context, unsaved <-chan struct{}, save func() (rest time.Duration)) {
+	for ctx.Err() == nil {
+		select {
+		case <-unsaved:
+			Sleep(ctx, save())
+		case <-ctx.Done():
+		}
+	}
+	if len(unsaved) > 0 {
+		save()
+	}
+}

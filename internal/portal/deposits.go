@@ -79,18 +79,7 @@ func (d *deposits) swap(relay record.Key, given uplink.Deposit) uplink.Deposit {
 }
 
 // keep saves them as they change, and once more when ctx ends. A write that fails is tried again.
-func (d *deposits) keep(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-d.unsaved:
-			host.Sleep(ctx, d.save())
-		case <-ctx.Done():
-		}
-	}
-	if len(d.unsaved) > 0 {
-		d.save()
-	}
-}
+func (d *deposits) keep(ctx context.Context) { host.KeepSaved(ctx, d.unsaved, d.save) }
 
 // save returns how long to rest.
 func (d *deposits) save() time.Duration {

@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
 // An attachment is one uplink of one relay.
@@ -26,6 +27,7 @@ type attachment struct {
 	*portal
 	relay         *relay
 	uplink        *uplink.Uplink
+	socket        net.Conn // under it
 	consent       record.Signature
 	private       bool
 	detour        netip.Addr
@@ -105,7 +107,7 @@ func (p *portal) serveAttach(ctx context.Context, v visitor, detour netip.Addr) 
 	defer t.Close()
 	t.PingWithTraffic()
 	a := &attachment{
-		portal: p, uplink: t, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, uplink: t, socket: uplinkserver.Socket(v.Conn.Conn), consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private, grantsChanged: make(chan struct{}, 1),
 		roll: new(tunnelserver.Roll), rollCalls: rate.NewLimiter(rate.Every(uplink.RollCallGap), 1), detour: detour,
 	}
@@ -155,7 +157,7 @@ func (a *attachment) attach(key record.Key, contact record.Contact, terms *uplin
 	if r.drained = (time.Time{}); terms.Drained {
 		r.drained = r.attached
 	}
-	a.reach.doors = r.attached
+	r.socket, a.reach.doors = a.socket, r.attached
 	a.step(liveness.Attached{Relay: key, Prompt: terms.Prompt})
 	a.review(r, time.Now())
 	a.reportSoon(r)
@@ -166,7 +168,7 @@ func (a *attachment) detach() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.uplink == a.uplink {
-		r.uplink, r.statusChanged, r.grantsChanged = nil, nil, nil
+		r.uplink, r.socket, r.statusChanged, r.grantsChanged = nil, nil, nil, nil
 		a.step(liveness.Detached{Relay: r.key})
 		r.place.Close()
 	}
@@ -207,8 +209,8 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.RollCall && a.rollCalls.Allow():
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count(a.roll.Call())))
-	case purpose == uplink.NoRoom, purpose == uplink.Dropping:
-		a.observe(liveness.Strained{Relay: a.relay.key, Drops: purpose == uplink.Dropping})
+	case purpose == uplink.NoRoom, purpose == uplink.Starved:
+		a.observe(liveness.Strained{Relay: a.relay.key, Drops: purpose == uplink.Starved})
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count))
 	case purpose == uplink.Keep:

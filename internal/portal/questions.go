@@ -3,7 +3,6 @@ package portal
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
@@ -77,7 +76,7 @@ func (p *portal) handshake(key record.Key, contact *record.Contact, extra time.D
 		dialer := p.timedDialer(key, contact)
 		dialer.HeedICMPAfter = max(icmpGrace, extra) // That is several of the relay's round trips.
 		err := p.provesKey(ctx, dialer, contact, extra)
-		if errors.Is(err, syscall.ECONNREFUSED) {
+		if host.IsRefused(err) {
 			return liveness.Refused
 		}
 		return passedIf(err == nil)
@@ -110,7 +109,7 @@ func (p *portal) probe(r *relay) func(context.Context) liveness.Outcome {
 			return liveness.Passed
 		case ctx.Err() != nil, full && p.traffic.refusals.Load() != refusals: // It was evicted, or the portal may have refused it.
 			return liveness.Unsure
-		case !timed && !errors.Is(err, syscall.ECONNREFUSED): // A relay that knows the time better ignores its flights.
+		case !timed && !host.IsRefused(err): // A relay that knows the time better ignores its flights.
 			return liveness.Unsure
 		}
 		return liveness.Failed

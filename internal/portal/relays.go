@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"net"
 	"net/netip"
 	"time"
 
@@ -21,6 +22,7 @@ type relay struct {
 	wanted  time.Time       // when there was last a reason to remember it
 
 	uplink        *uplink.Uplink // nil unless it is attached
+	socket        net.Conn       // under that uplink
 	place         *quota.Claim   // of that uplink, in portal.uplinks
 	statusChanged chan struct{}  // wakes that uplink's sendStatus
 	grantsChanged chan struct{}  // and its backUpGrants

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay/choice"
 	"example.com/hopscotch/internal/uplink"
@@ -140,7 +140,7 @@ func (s *search) widen(ctx context.Context) bool {
 	}
 	s.dialled[stranger], s.widened = time.Now(), time.Now()
 	err := s.knock(ctx, stranger)
-	if s.dark[stranger]++; err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+	if s.dark[stranger]++; err == nil || host.IsRefused(err) {
 		delete(s.dark, stranger)
 	}
 	if err != nil {
@@ -197,7 +197,7 @@ func (r *relay) call(ctx context.Context, within time.Duration, enrollers ...str
 			if err == nil {
 				conn.Close()
 				answered.Store(true)
-			} else if errors.Is(err, uplink.ErrNoConnection) && !errors.Is(err, syscall.ECONNREFUSED) {
+			} else if errors.Is(err, uplink.ErrNoConnection) && !host.IsRefused(err) {
 				silent.Store(true)
 			}
 		})

@@ -72,9 +72,9 @@ func (r *relay) reportNoPortal(ctx context.Context, err error) {
 	switch {
 	case ctx.Err() != nil:
 	case refused:
-		r.reporter.set(said.state, said.reason, 0)
+		r.reporter.setNoPortal(said)
 	default:
-		r.reporter.set(Connecting, noEnroller, 0)
+		r.reporter.setNoPortal(&refusal{Connecting, noEnroller})
 		r.Log.Debug("no portal", "err", metrics.Scrub(fmt.Sprint(err)))
 	}
 }

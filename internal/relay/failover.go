@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -91,9 +90,14 @@ type attacher struct {
 func (in *instance) stayAttached(ctx context.Context) error {
 	a := &attacher{instance: in, silenceLimit: uplink.Quiet, listedAt: time.Now(), wishes: backoff{firstWish}}
 	defer a.detach()
+	var silent *uplink.Uplink // in whose silence no other portal was found
 	for retry := new(backoff); ctx.Err() == nil; {
 		if a.uplink.Silence() < a.silenceLimit {
 			*retry = backoff{}
+			if a.uplink == silent {
+				in.reporter.setNoPortal(nil)
+			}
+			silent = nil
 			sound := in.search.sound
 			if in.endSearch(); a.uplink.IsOwed() { // A portal may be heard and yet hear nothing, so a detour may still be needed.
 				in.search.sound = sound
@@ -131,6 +135,7 @@ func (in *instance) stayAttached(ctx context.Context) error {
 			// More handshakes would add to the load that made the uplink slow.
 			a.silenceLimit, a.falseAlarmAt = min(2*a.silenceLimit, a.mostSilence()), time.Now()
 		case err != nil:
+			silent = a.uplink
 			if in.reportNoPortal(ctx, err); in.search.widen(ctx) {
 				continue
 			}
@@ -371,16 +376,18 @@ func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []
 		}
 		portal.awaited = time.Time{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
-	defer cancel()
 	timestamp := in.clock.Now()
-	if portal.ingress.Addr == "" {
-		d, err := in.apply(ctx, portal.enroller, in.Application(in.Link.Operator, token))
+	if portal.ingress.Addr == "" { // That takes three round trips, and the ingress two. A far portal's would not fit in one timeout.
+		applying, cancel := context.WithTimeout(ctx, attachTimeout)
+		d, err := in.apply(applying, portal.enroller, in.Application(in.Link.Operator, token))
+		cancel()
 		if err != nil {
 			return dialed{err: err}
 		}
 		portal.ingress, timestamp = d.Ingress, d.ForIngress()
 	}
+	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
+	defer cancel()
 	if !portal.detour {
 		conn, err := in.dial(ctx, portal.ingress, in.Signer, timestamp)
 		return dialed{portal, portal.ingress, conn, err}
@@ -413,7 +420,7 @@ func (in *instance) awaitPath(ctx context.Context, addr string, until time.Time)
 			conn, err := in.Host.Sockets().DialTCP(ctx, addr)
 			if err == nil {
 				conn.Close()
-			} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			} else if !host.IsRefused(err) {
 				return
 			}
 			select {

@@ -48,7 +48,7 @@ type instance struct {
 	conns             sync.Map      // its keys are the clients' *meteredConn
 	full              chan struct{} // a client has found no place
 	refused           chan struct{} // one has been turned away, for that or any other lack
-	dropping          atomic.Bool   // see watchPace
+	starved           atomic.Bool   // see watchPace
 	toldUsers         atomic.Uint32 // what the portal takes the relay to bear
 	standing          atomic.Pointer[standing]
 	standingChanged   chan struct{}

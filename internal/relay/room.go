@@ -30,22 +30,18 @@ func (in *instance) admit(remote string) bool {
 // refusing comes before a client is turned away or evicted: see tellRefusals.
 func (in *instance) refusing() { host.Wake(in.refused) }
 
-// watchPace counts a shortage of processors as a refusal, since no client was served meanwhile. To the portal it looks like a failing line.
-// A kernel that drops packets then makes the relay look blocked, so the portal is told of that too.
+// watchPace has the portal told while the relay is starved. Otherwise its clients would take it for blocked, and the portal for
+// dead. Drops alone are not told, or a censor could keep people on a blocked relay with a few bad packets.
 func (in *instance) watchPace(ctx context.Context, meter *host.Meter) {
 	for last := host.Steady(); host.Sleep(ctx, paceCheck); {
 		now := host.Steady()
-		fresh := meter.Between(last, now)
-		lately := meter.Between(last.Add(-timing.Settle), now) // Drops go on while it works through what has queued.
-		lately.Drops = meter.Between(last.Add(-paceCheck), now).Drops
-		last = now
-		dropping := fresh.Dropping() || lately.Drops > 0 && lately.Dropping()
-		if dropping {
-			in.dropping.Store(true)
-		}
-		if dropping || fresh.Starved() {
+		// Drops go on while it works through what has queued, and are known a second late.
+		goesOn := meter.Between(last, now).Lost > 0 || meter.Between(last.Add(-paceCheck), now).Drops > 0
+		if goesOn && meter.Between(last.Add(paceCheck-timing.Settle), now).Starved() {
+			in.starved.Store(true)
 			in.refusing()
 		}
+		last = now
 	}
 }
 
@@ -57,8 +53,8 @@ func (in *instance) tellRefusals(ctx context.Context) {
 			return
 		case <-in.refused:
 			purpose := uplink.NoRoom
-			if in.dropping.Swap(false) {
-				purpose = uplink.Dropping
+			if in.starved.Swap(false) {
+				purpose = uplink.Starved
 			}
 			if u, err := in.awaitUplink(ctx); err == nil && u.Call(ctx, purpose, nil, new(uplink.Count)) != nil {
 				host.Wake(in.refused)

@@ -10,18 +10,18 @@ import (
 )
 
 // Bug 4200: stalls of under half a second went untold, however much of the time they took.
-func TestARelayTellsOfAShortageAndOfDropsOnlyInOne(t *testing.T) {
+func TestARelayTellsOfItsStallsAndNotOfDropsAlone(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		stall, run         time.Duration
-		drops              uint64 // in each turn
-		strained, dropping bool
+		stall, run time.Duration
+		drops      uint64 // in each turn
+		told       bool
 	}{
-		"short stalls, and dropping":     {380 * ms, 20 * ms, 1, true, true},
-		"shorter stalls":                 {100 * ms, 100 * ms, 0, true, false},
-		"starved, and its kernel copes":  {time.Second, 50 * ms, 0, true, false},
-		"a stall now and then":           {100 * ms, 3 * time.Second, 0, false, false},
-		"sent bad packets, with no wait": {0, time.Second, 1, false, false},
+		"short stalls, and dropping":     {380 * ms, 20 * ms, 1, true},
+		"shorter stalls":                 {100 * ms, 100 * ms, 0, true},
+		"starved, and its kernel copes":  {time.Second, 50 * ms, 0, true},
+		"a stall now and then":           {100 * ms, 3 * time.Second, 0, false},
+		"sent bad packets, with no wait": {0, time.Second, 1, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
@@ -34,8 +34,8 @@ func TestARelayTellsOfAShortageAndOfDropsOnlyInOne(t *testing.T) {
 				}
 			}()
 			in.watchPace(ctx, meter)
-			if strained := len(in.refused) > 0; strained != c.strained || in.dropping.Load() != c.dropping {
-				t.Errorf("%s: strained is %v, and dropping %v", name, strained, in.dropping.Load())
+			if in.starved.Load() != c.told || (len(in.refused) > 0) != c.told {
+				t.Errorf("%s: told is %v", name, !c.told)
 			}
 		})
 	}

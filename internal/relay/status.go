@@ -126,8 +126,10 @@ type reporter struct {
 
 	mu       sync.Mutex
 	status   Status
-	state    State // as last set, with the reason
+	state    State // as last set, with the reason and the homes
 	reason   string
+	homes    int
+	noPortal *refusal  // it is shown in place of those
 	unlisted bool      // it is shown so in place of Serving
 	left     time.Time // when it learnt that people have paid to leave it, or zero
 }
@@ -158,8 +160,16 @@ func (rep *reporter) health() error {
 func (rep *reporter) set(state State, reason string, homes int) {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
-	rep.state, rep.reason = state, reason
-	rep.show(homes)
+	rep.state, rep.reason, rep.homes, rep.noPortal = state, reason, homes, nil
+	rep.show()
+}
+
+// setNoPortal says why the relay has none. That stands until the next set, or until nil says that the last has answered after all.
+func (rep *reporter) setNoPortal(why *refusal) {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	rep.noPortal = why
+	rep.show()
 }
 
 // noteLeft counts from the next call of set.
@@ -190,12 +200,14 @@ func (rep *reporter) setUnlisted(unlisted bool) {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
 	rep.unlisted = unlisted
-	rep.show(rep.status.Homes)
+	rep.show()
 }
 
-func (rep *reporter) show(homes int) {
-	state, reason := rep.state, rep.reason
+func (rep *reporter) show() {
+	state, reason, homes := rep.state, rep.reason, rep.homes
 	switch {
+	case rep.noPortal != nil:
+		state, reason, homes = rep.noPortal.state, rep.noPortal.reason, 0
 	case state.isSound() && rep.isDeserted():
 		state, reason = Blocked, blockedReason
 	case state == Serving && rep.unlisted:
@@ -224,7 +236,7 @@ func (rep *reporter) publish() {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
 	if !rep.left.IsZero() {
-		rep.show(rep.status.Homes)
+		rep.show()
 	}
 	rep.write()
 }

@@ -48,6 +48,14 @@ func (h *home) noteObjections(avoid []Carrier) {
 	}
 }
 
+// against returns the weight against a relay's look.
+func (o *objections) against(r *relay) uint32 {
+	if way := int(r.Carrier &^ IPv6); way < len(o) {
+		return o[way]
+	}
+	return 0
+}
+
 // tolerated returns the carriers against which there is no more than some weight.
 func (o *objections) tolerated(most uint32) carriers {
 	set := anyCarrier
@@ -67,29 +75,4 @@ func (o *objections) tiers() (sets []carriers) {
 		sets = append(sets, o.tolerated(most))
 	}
 	return sets
-}
-
-// freeUnjoined closes an open home that nobody has joined, if its relay could succeed in h, and returns that relay or nil.
-// Otherwise h's people would be given a look that they avoid, and would then pay for this very relay.
-func (s *State) freeUnjoined(h *home, on carriers) *relay {
-	for _, g := range s.lanes {
-		for _, open := range g.open {
-			if r := open.last(); open.joined == 0 && len(r.homes) == 1 && on.has(r) && r.carries(h.users) && !s.silent[r.Portal] {
-				s.closeHome(open)
-				return r
-			}
-		}
-	}
-	return nil
-}
-
-// passesOver reports whether h is to have a new relay sooner than r, which stands by with a look that its people avoid more.
-func (s *State) passesOver(h *home, r *relay) bool {
-	tiers := h.objections.tiers()
-	own := slices.IndexFunc(tiers, func(on carriers) bool { return on.has(r) })
-	if own == 0 || !h.standsBy(r) || !s.withinBudgets(h) {
-		return false
-	}
-	better := tiers[own-1] & h.reach()
-	return s.reserveHas(func(other *relay) bool { return better.has(other) && other.carries(h.users) && !s.silent[other.Portal] })
 }

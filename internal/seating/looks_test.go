@@ -3,6 +3,7 @@ package seating
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/internal/proto/reach"
 )
@@ -65,6 +66,7 @@ func TestASuccessorHasNoLookThatItsPeoplePaidToLeave(t *testing.T) {
 func TestAnAvoidedLookSucceedsOnlyWhileThereIsNoOther(t *testing.T) {
 	n, home := escaped(t)
 	n.kill(home)
+	n.pass(12 * testEpoch)
 	lastResort := n.kill(home)
 	if lastResort.Carrier != reach.UDP {
 		t.Fatal("with nothing else to give, the successor was on carrier", lastResort.Carrier)
@@ -75,16 +77,14 @@ func TestAnAvoidedLookSucceedsOnlyWhileThereIsNoOther(t *testing.T) {
 	if r, _ := n.relayOf(home); r.Carrier != reach.TCP {
 		t.Fatal("the home kept to its last resort")
 	}
-
-	n.must(n.Enrol(lastResort.Relay))
 	n.pass(8 * testEpoch)
+	older := n.kill(home)
+
+	n.must(n.Enrol(lastResort.Relay)) // It has served for longer.
+	n.must(n.Enrol(older.Relay))
 	n.kill(home)
-	if r, _ := n.relayOf(home); r.Carrier != reach.TCP {
-		t.Fatal("a standby with the lost look came before a new relay")
-	}
-	n.kill(home)
-	if r, _ := n.relayOf(home); r.Key != lastResort.Key {
-		t.Error("the standby did not serve once there was no other")
+	if r, _ := n.relayOf(home); r.Key != older.Key {
+		t.Error("of two standbys, the one with the lost look serves")
 	}
 }
 
@@ -161,17 +161,48 @@ func TestARelayIsToldOnlyOnceSeveralHaveLeftIt(t *testing.T) {
 	for people, needed := range map[int]int{1: 2, 2: 2, 3: 3, 12: 3} {
 		n := found(t, 1, people)
 		n.add(5, 0)
+		n.pass(time.Second)
 		r, _ := n.relayOf(n.homeOf(key('i', 0)))
 		if len(n.membersOf(n.homeOf(key('i', 0)))) != people {
 			t.Fatal("they are not in one home")
 		}
 		for i := range min(people, needed) {
 			n.Changed()
-			n.redeem(key('i', i))
+			if _, home := n.redeem(key('i', i)); home == 0 {
+				t.Fatal("the move was refused")
+			}
 			status, _ := n.Relay(r.Key)
 			if due := i+1 == needed; status.Left != due || due && n.changed.find(r.Key) == nil {
 				t.Errorf("once %d of %d have left, Left is %v", i+1, people, status.Left)
 			}
+		}
+	}
+}
+
+// Bug 4762.
+func TestWithNoReserveADeadRelaysHomeSharesAnother(t *testing.T) {
+	n := found(t, 1, 4)
+	n.pass(time.Second)
+	other := n.add(1, 0)
+	n.join(n.newHome(0, n.relays.get(other.Key)), key('v', 0))
+	home := n.homeOf(key('i', 0))
+	n.kill(home)
+	if r, _ := n.relayOf(home); r.Key != other.Key {
+		t.Error("its people must pay for the relay that could have succeeded theirs")
+	}
+}
+
+// Bug 4763: its portal reports it sooner than it can have failed over.
+func TestARelayBehindNATThatIsSoonBackKeepsItsPlaceInTheReserve(t *testing.T) {
+	for away, want := range map[time.Duration]RelayState{20 * time.Second: InReserve, 2 * time.Minute: OnProbation} {
+		n := found(t, 400, 4000)
+		n.pass(3 * testEpoch)
+		r := n.add(1, reach.Punched)
+		n.pass(2 * testEpoch)
+		n.must(n.Gone(r.Key, r.Portal, false))
+		n.pass(away)
+		if n.must(n.Enrol(r)); n.state(r.Key) != want {
+			t.Errorf("after %v it is %v", away, n.state(r.Key))
 		}
 	}
 }

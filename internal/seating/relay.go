@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // Bounds on the relays remembered, gone ones included. A portal can invent relays,
@@ -220,8 +222,13 @@ func (s *State) reportedRelay(key, portal Key) (*relay, error) {
 
 // revive brings a gone relay back, to its homes or else to a new probation.
 func (s *State) revive(r *relay) {
-	r.absence, r.provenAt = present, s.now
-	if s.now >= s.founding {
+	// One behind NAT is taken out of the reserve before it can have failed over, so that the dead are not drawn.
+	failedOver := s.rules >= Revision5Rules && punched.has(r) && len(r.homes) == 0 && r.absence == silent && s.within(r.goneAt, timing.Minute)
+	r.absence = present
+	if !failedOver {
+		r.provenAt = s.now
+	}
+	if !failedOver && s.now >= s.founding {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
 	// A new key does not make an address unknown.

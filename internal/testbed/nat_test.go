@@ -483,13 +483,22 @@ func TestARouterThatForgetsItsConnectionsCostsNoDistantRelay(t *testing.T) {
 
 // Attaching to a sibling takes seven round trips.
 func TestARelayBehindNATHasTimeToReachASlowSibling(t *testing.T) {
+	failOverFar(t, 340*time.Millisecond)
+}
+
+// Bug 4360: the enroller and the ingress shared one timeout, which five such round trips outlast.
+func TestARelayBehindNATHasTimeToReachASiblingASecondAway(t *testing.T) {
+	failOverFar(t, 500*time.Millisecond)
+}
+
+func failOverFar(t *testing.T, oneWay time.Duration) {
 	tier.Slow(t)
 	t.Parallel()
 	testbed.Run(t, behindNAT, func(w *testbed.World) {
 		p := w.People[0]
 		relay := p.Relay()
 		portal := w.FirstPortal(relay)
-		w.Between(relay, w.Portals.But(portal), memnet.Fault{Delay: 340 * time.Millisecond})
+		w.Between(relay, w.Portals.But(portal), memnet.Fault{Delay: oneWay})
 		p.Open()
 		p.AwaitRelay(time.Minute)
 		time.Sleep(timing.Settle)

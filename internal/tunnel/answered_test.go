@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
@@ -25,7 +26,7 @@ func TestAPortalsExitIsToldWhoDialsAndWhichSitesAnswer(t *testing.T) {
 			}
 			return dialTCP(ctx, target)
 		},
-		Answered: func(string) { answers.Add(1) },
+		Answered: func(quota.Owner, string) { answers.Add(1) },
 	}))
 	t.Cleanup(server.Close)
 	s := w.session(w.routeFor(server, from))

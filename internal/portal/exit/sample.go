@@ -37,6 +37,12 @@ func (s *sample) offer(user quota.Owner, worked string) {
 	}
 }
 
+func (s *sample) has(worked string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.kept, worked)
+}
+
 // draw forgets who has offered what, and returns the sample. Every offer so far has the same chance of a place.
 func (s *sample) draw() []string {
 	s.mu.Lock()

@@ -27,7 +27,7 @@ const (
 
 var (
 	errSilentNameServer = errors.New("for a minute no name server has answered about a name that it had not cached, so clients reach no site by name: see that those in /etc/resolv.conf work, and that the egress reaches them; if they are meant to know only some names, name such a site with --control-site")
-	errSilentSites      = errors.New("for a minute most clients have reached no site, and the portal none of its control sites, and few that clients reached before: let the egress reach the whole internet; if it is meant to reach only part, name a site there with --control-site")
+	errSilentSites      = errors.New("for a minute most sites have sent most clients nothing, nor has any control site answered the portal, nor enough that clients reached before: let the egress reach the whole internet; if it is meant to reach only part, name a site there with --control-site")
 	errNoControl        = errors.New("it fails its controls, and reaches only sites or names that clients have used: let the egress and its name server reach the whole internet, or name a site that they are meant to reach with --control-site")
 	errUnproved         = errors.New("it is not known to work: in the last ten minutes no client has used it, or no site or name server has answered, or over a quarter of tries have failed")
 )
@@ -55,6 +55,7 @@ type silence struct {
 	proved         atomic.Pointer[time.Time] // when they last did, while three tries in four worked
 	since          atomic.Pointer[time.Time]
 	known          sample
+	controlWorked  atomic.Bool               // for the portal or for a client, so it is within the egress's reach
 	partial        atomic.Pointer[time.Time] // when the controls last failed, and enough of those passed
 }
 
@@ -66,7 +67,7 @@ func (s *silence) note(err error) {
 	}
 }
 
-// watch runs the control while most users reach nothing. With no census it goes by tries, as it must for names: a cache gives everyone some answers.
+// watch runs the control while most users are unserved. With no census it goes by tries, as it must for names: a cache gives everyone some answers.
 func (s *silence) watch(ctx context.Context, users *census, controls func() []string, passes func(context.Context, []string, int) bool) {
 	for host.Sleep(ctx, controlEvery) {
 		began, worked, failed := time.Now(), s.worked.Swap(0), s.failed.Swap(0)
@@ -74,7 +75,7 @@ func (s *silence) watch(ctx context.Context, users *census, controls func() []st
 			s.proved.Store(&began)
 		}
 		if users != nil {
-			worked, failed = users.take()
+			worked, failed = users.take(began)
 		}
 		doubted := failed > worked || failed == worked && s.since.Load() != nil
 		known := s.known.draw()
@@ -82,15 +83,25 @@ func (s *silence) watch(ctx context.Context, users *census, controls func() []st
 		case !doubted:
 			s.since.Store(nil)
 		case passes(ctx, controls(), 1):
+			s.controlWorked.Store(true)
 			s.since.Store(nil)
 			s.partial.Store(nil)
-		case passes(ctx, known, (len(known)+leastShare-1)/leastShare):
+		case passes(ctx, known, s.acquitting(len(known))):
 			s.since.Store(nil)
 			s.partial.Store(&began)
 		default:
 			s.since.CompareAndSwap(nil, &began)
+			s.proved.Store(nil)
 		}
 	}
+}
+
+// acquitting returns how many of those that have worked must still do so, if the controls fail. That says more if they once passed.
+func (s *silence) acquitting(known int) int {
+	if s.controlWorked.Load() {
+		return known/2 + 1
+	}
+	return (known + leastShare - 1) / leastShare
 }
 
 func (s *silence) lasted() time.Duration {
@@ -125,10 +136,11 @@ func (e *Exit) noteOpened(user quota.Owner, target string, err error) {
 		return
 	}
 	e.sites.note(err)
-	e.users.note(user, err == nil)
-	if err == nil && !addr.Addr().IsLoopback() {
-		e.sites.known.offer(user, target)
+	v := visit{known: e.sites.known.has(target)}
+	if err == nil {
+		v.due = time.Now().Add(answerWait)
 	}
+	e.users.note(user, target, v)
 }
 
 // noteResolved is told of an address that a client's name has, and that it may reach. A name server
@@ -140,9 +152,17 @@ func (e *Exit) noteResolved(ctx context.Context, name string, ip netip.Addr) {
 }
 
 // Answered is told when a connection from [Exit.Open] has brought its first bytes. A line may connect, and carry nothing.
-func (e *Exit) Answered(target string) {
-	if !e.sites.answered.Load() && e.isWitness(target) {
-		e.sites.answered.Store(true)
+func (e *Exit) Answered(user quota.Owner, target string) {
+	if !e.isWitness(target) {
+		return
+	}
+	e.sites.answered.Store(true)
+	e.users.note(user, target, visit{answered: true})
+	if slices.Contains(e.policy.Controls, target) {
+		e.sites.controlWorked.Store(true)
+	}
+	if addr, _ := netip.ParseAddrPort(target); !addr.Addr().IsLoopback() {
+		e.sites.known.offer(user, target)
 	}
 }
 
@@ -175,16 +195,16 @@ func (e *Exit) resolvesNewNames(ctx context.Context, zones []string, needed int)
 	})
 }
 
-// reaches connects as a client would, and sends nothing. It passes too if the operator has denied every control.
+// reaches connects as a client would, and needs an answer. It passes too if the operator has denied every control.
 func (e *Exit) reaches(ctx context.Context, targets []string, needed int) bool {
 	var denied atomic.Int64
 	return enoughPass(ctx, targets, needed, func(ctx context.Context, target string) bool {
 		conn, err := e.open(ctx, target)
 		if err == nil {
-			conn.Close()
+			return greets(ctx, conn, target)
 		}
 		waived := errors.Is(err, tunnel.ErrNotAllowed) && slices.Contains(e.policy.Controls, target)
-		return err == nil || waived && denied.Add(1) == int64(len(e.policy.Controls))
+		return waived && denied.Add(1) == int64(len(e.policy.Controls))
 	})
 }
 

@@ -3,6 +3,7 @@ package exit
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -23,6 +24,7 @@ import (
 
 // lookUpForTwoMinutes has clients ask for each name every controlEvery.
 func lookUpForTwoMinutes(t *testing.T, e *Exit, names ...string) {
+	time.Sleep(time.Second) // so that no look falls amid a round of them
 	for range 12 {
 		for _, name := range names {
 			go e.ask(t.Context(), dnsmessage.Question{Name: dnsmessage.MustNewName(name), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}, false)
@@ -82,7 +84,7 @@ func TestANameServerWithOnlyItsCacheIsDead(t *testing.T) {
 // A siteWorld is an exit whose dials go nowhere. They succeed for a gateway, a name server, and the last control while the exit is sound.
 type siteWorld struct {
 	*Exit
-	dead         atomic.Bool
+	dead, mute   atomic.Bool
 	controlDials atomic.Int64
 }
 
@@ -95,8 +97,7 @@ func newSiteWorld(t *testing.T, fail func(context.Context) error) *siteWorld {
 			w.controlDials.Add(1)
 		}
 		if to == aGateway || to == aNameServer || !w.dead.Load() && (to == "11.9.0.2:443" || to == aSoundSite) {
-			conn, _ := net.Pipe()
-			return conn, nil
+			return siteThat(!w.mute.Load()), nil
 		}
 		return nil, fail(ctx)
 	})
@@ -106,10 +107,34 @@ func newSiteWorld(t *testing.T, fail func(context.Context) error) *siteWorld {
 	return w
 }
 
+// siteThat returns a connection to one that reads a request, and may answer it.
+func siteThat(answers bool) net.Conn {
+	conn, site := net.Pipe()
+	go func() {
+		if _, err := site.Read(make([]byte, 1<<14)); err == nil && answers {
+			site.Write([]byte{0})
+		}
+		io.Copy(io.Discard, site)
+	}()
+	return conn
+}
+
+// visit is one connection of a client's.
+func (w *siteWorld) visit(ctx context.Context, target string) error {
+	conn, err := w.Open(ctx, target)
+	if err != nil {
+		return err
+	}
+	if !w.mute.Load() {
+		w.Answered(tunnelserver.OwnerOf(ctx), target)
+	}
+	return conn.Close()
+}
+
 func (w *siteWorld) visitForTwoMinutes(t *testing.T, targets ...string) {
 	for range 120 {
 		for _, target := range targets {
-			go w.Open(t.Context(), target)
+			go w.visit(t.Context(), target)
 		}
 		time.Sleep(time.Second)
 	}
@@ -186,13 +211,12 @@ func TestAClosedNetworkIsSoundIfItsOperatorNamesItsControls(t *testing.T) {
 
 // browseForTwoMinutes has a user open each target every second, by a name that resolves. Sites send bytes if the line carries any.
 func (w *siteWorld) browseForTwoMinutes(ctx context.Context, carries bool, targets ...string) {
+	w.mute.Store(!carries)
 	for range 120 {
 		w.names.note(nil)
 		w.names.answered.Store(true)
 		for _, target := range targets {
-			if _, err := w.Open(ctx, target); err == nil && carries {
-				w.Answered(target)
-			}
+			w.visit(ctx, target)
 		}
 		time.Sleep(time.Second)
 	}
@@ -228,7 +252,7 @@ func TestOnlySitesAnswersShowThatAnExitWorks(t *testing.T) {
 			w := newSiteWorld(t, refuse)
 			time.Sleep(time.Second / 2) // so that no look falls amid a second's tries
 			w.browseForTwoMinutes(t.Context(), c.carries, c.targets...)
-			if err := w.Warning(); (err == nil) != c.proved || w.DeadFor() > 0 || w.controlDials.Load() > 0 {
+			if err := w.Warning(); (err == nil) != c.proved || c.carries && (w.DeadFor() > 0 || w.controlDials.Load() > 0) {
 				t.Errorf("%s: it warns %v, has been dead for %v, and has dialled %d controls", name, err, w.DeadFor(), w.controlDials.Load())
 			}
 			if time.Sleep(proofLife + controlEvery); w.Warning() == nil {
@@ -312,7 +336,7 @@ func TestAnExitThatHasNeverReachedAnythingIsTakenForDeadUntilItDoes(t *testing.T
 		if w.Check() == nil {
 			t.Error("nothing has ever worked, and it says that it is well")
 		}
-		w.Open(t.Context(), aSoundSite)
+		w.visit(t.Context(), aSoundSite)
 		w.visitForTwoMinutes(t, "11.1.0.1:443")
 		if w.DeadFor() > 0 {
 			t.Error("one site has been reached, and it says", w.Check())
@@ -383,14 +407,13 @@ func TestAnExitThatKeepsOnlyAFewOfItsSitesIsDead(t *testing.T) {
 				if w.dead.Load() && int(netip.MustParseAddrPort(to).Port()) >= 1000+left {
 					return nil, syscall.ECONNREFUSED
 				}
-				conn, _ := net.Pipe()
-				return conn, nil
+				return siteThat(true), nil
 			})
 			w.policy.Controls, w.names, w.guard = []string{"11.9.0.1:2000"}, new(silence), new(resolverGuard)
 			w.isGateway = func(string) bool { return false }
 			go w.Watch(t.Context())
 			for n := range sampleSize {
-				if _, err := w.Open(tunnelserver.WithOwner(t.Context(), user(n)), "11.0.0.3:"+strconv.Itoa(1000+n)); err != nil {
+				if err := w.visit(tunnelserver.WithOwner(t.Context(), user(n)), "11.0.0.3:"+strconv.Itoa(1000+n)); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -413,4 +436,56 @@ func TestASiteThatIsNowDeniedAcquitsNoExit(t *testing.T) {
 			t.Error("it reaches nothing, and says", w.Check())
 		}
 	})
+}
+
+// Bug 4391.
+func TestAnExitThatConnectsAndCarriesNothingIsDead(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newSiteWorld(t, refuse)
+		w.browseForTwoMinutes(t.Context(), true, aSoundSite)
+		w.browseForTwoMinutes(t.Context(), false, aSoundSite)
+		if !errors.Is(w.Check(), errSilentSites) || w.DeadFor() < 90*time.Second {
+			t.Errorf("it has been dead for %v, and says %v", w.DeadFor(), w.Check())
+		}
+		w.mute.Store(false)
+		if time.Sleep(time.Minute); w.DeadFor() > 0 {
+			t.Error("with no clients, it does not notice that sites answer again")
+		}
+	})
+}
+
+// Bug 4391: everyone's device polls the one site that is left.
+func TestAnExitThatKeepsOneSiteIsDead(t *testing.T) {
+	const control, polled = "11.0.0.5:80", "11.0.0.6:80"
+	for _, lost := range [][]string{{control}, {"11.0.0.7:443", "11.0.0.8:443", control}} {
+		fakeclock.Run(t, func(t *testing.T) {
+			w := &siteWorld{}
+			w.Exit = exitWith(nil, func(_ context.Context, to string) (net.Conn, error) {
+				if w.dead.Load() && to != polled {
+					return nil, syscall.ECONNREFUSED
+				}
+				return siteThat(true), nil
+			})
+			w.policy.Controls, w.guard, w.isGateway = []string{control}, new(resolverGuard), func(string) bool { return false }
+			go w.Watch(t.Context())
+			w.visitForTwoMinutes(t, lost...)
+			w.dead.Store(true)
+			if w.visitForTwoMinutes(t, append(lost, polled)...); !errors.Is(w.Check(), errSilentSites) {
+				t.Errorf("it has lost %v, and says %v", lost, w.Check())
+			}
+		})
+	}
+}
+
+func TestASlowSiteIsNotTakenForASilentOne(t *testing.T) {
+	var c census
+	began := time.Now()
+	c.note(user(0), aSoundSite, visit{due: began.Add(answerWait)})
+	if served, unserved := c.take(began.Add(time.Second)); served+unserved > 0 {
+		t.Error("it was counted before it had had its time")
+	}
+	c.note(user(0), aSoundSite, visit{answered: true})
+	if served, unserved := c.take(began.Add(controlEvery)); served != 1 || unserved != 0 || len(c.users) > 0 {
+		t.Errorf("%d are served, %d are not, and %d are remembered", served, unserved, len(c.users))
+	}
 }

@@ -35,8 +35,6 @@ const (
 	// slow, the answers to later dials would come after the verdict. Then it is dialled at each beat for hurryFor, if its verdict may be near.
 	firstDials = 2
 	hurryFor   = 3 * time.Second
-	// A run with a gap of over raggedGap has missed a handshake.
-	raggedGap = 2 * time.Second
 	// slowBeat is the beat when nobody is in a hurry, and the slowest that a run survives.
 	slowBeat = timing.MaxGap / 2
 	// A relay that answers is dialled when a fact is needed, and otherwise at easyBeat while people ask.
@@ -79,6 +77,11 @@ const (
 	slowReturn = timing.Minute / 3
 	// A relay that has lately been slow may stand still for stallGrowth times as long again.
 	stallGrowth = 4
+	// One that has been starved within starvedMemory may do so for starvedWait, which leaves the rest of the minute for its successor.
+	starvedMemory = timing.Minute
+	starvedWait   = timing.Minute - 3*timing.Settle
+	// A machine that acknowledges sooner than half a relay's quickest answer, less nearby, is a proxy on the way to it.
+	nearby = 5 * time.Millisecond
 	// comeBack is how long a relay has to find a portal that has just started. One that has
 	// started too answers nobody until it has, since it does not know the time.
 	comeBack = 2 * timing.Settle

@@ -16,6 +16,7 @@ type (
 	// Tick must come every TickEvery. One that is late shows the portal to be paused or starved.
 	Tick struct {
 		Lone    bool          // the roster lists no other portal of this operator
+		Starved bool          // by its host's meter, over the last timing.Settle
 		Crowded bool          // since the last, a client has been turned away or kept waiting for lack of a processor
 		Backlog time.Duration // the longest that the traffic of a relay's client has waited for one
 		Worked  time.Duration // the processor time that the portal has used since then
@@ -65,7 +66,12 @@ type (
 	// Strained says that a relay is short of room or of processors, by its own word.
 	Strained struct {
 		Relay record.Key
-		Drops bool // it may be losing clients' packets, though the portal's pass
+		Drops bool // it lacks processors, and may be losing clients' packets though the portal's pass
+	}
+	// Acknowledged says that a machine has taken all that was sent on a relay's uplink, though the relay has not answered.
+	Acknowledged struct {
+		Relay record.Key
+		Trip  time.Duration // the quickest to that machine
 	}
 	// Registration says whether a relay has registered in the seat that it has been given.
 	Registration struct {
@@ -132,11 +138,16 @@ const (
 	Elsewhere                // it has attached to a sibling, which cannot tell the council
 )
 
+func (o Outcome) String() string {
+	return [...]string{"unsure", "passed", "failed", "refused", "no address", "unchecked", "elsewhere"}[o]
+}
+
 // A Change is a step in a relay's life, which the council may need to hear of. A verdict is
 // repeated for as long as the evidence holds and the council has not recorded it.
 type Change struct {
 	Relay    record.Key
 	From, To State
+	Evidence Evidence // of a verdict
 }
 
 // A Fact is for the portal to sign, and give to every member. Its times are the Machine's.
@@ -167,6 +178,7 @@ func (e Forgotten) relay() record.Key    { return e.Relay }
 func (e Asked) relay() record.Key        { return e.Relay }
 func (e Owes) relay() record.Key         { return e.Relay }
 func (e Trip) relay() record.Key         { return e.Relay }
+func (e Acknowledged) relay() record.Key { return e.Relay }
 func (e Brought) relay() record.Key      { return e.Relay }
 func (e TurnedAway) relay() record.Key   { return e.Relay }
 func (e Strained) relay() record.Key     { return e.Relay }
@@ -181,6 +193,7 @@ func (Forgotten) event()    {}
 func (Asked) event()        {}
 func (Owes) event()         {}
 func (Trip) event()         {}
+func (Acknowledged) event() {}
 func (Brought) event()      {}
 func (TurnedAway) event()   {}
 func (Strained) event()     {}

@@ -17,6 +17,7 @@ type pace struct {
 	paused  time.Time     // and by over maxRound
 	prompt  time.Time     // when it will have made up for that
 	crowded time.Time     // when a Tick last said so
+	lacked  time.Time     // and when one said that the portal was starved
 	usage   usage
 }
 
@@ -24,6 +25,9 @@ func (m *Machine) noteLoad(t Tick) {
 	m.usage.add(t, m.now.Sub(m.ticked))
 	if t.Crowded {
 		m.crowded = m.now
+	}
+	if t.Starved {
+		m.lacked = m.now
 	}
 	if t.Backlog > timing.Beat/2 { // Its clients may have taken that for their relay's fault.
 		m.prompt = latest(m.prompt, m.now.Add(min(t.Backlog, maxBacklog)))
@@ -45,6 +49,9 @@ func (p *pace) noteDelay(now time.Time) {
 }
 
 func (m *Machine) starved() bool { return m.now.Sub(m.late) <= maxRound }
+
+// lacks reports whether the portal has lately lost so much time that an answer may be waiting unread, or its question unsent.
+func (m *Machine) lacks() bool { return !m.lacked.Before(m.ticked) }
 
 // short reports whether the portal has lately had too few processors, for its timers or for its clients.
 func (m *Machine) short() bool {

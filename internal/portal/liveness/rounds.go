@@ -61,7 +61,7 @@ func (m *Machine) Stalled() bool {
 func (m *Machine) Testify(now, since time.Time) Outcome {
 	m.noteDelay(now)
 	switch {
-	case m.tested.Before(since.Add(-m.councilTrip)) || now.Before(latest(m.recovered, m.credible)) || m.paused.After(since):
+	case m.tested.Before(since.Add(-m.councilTrip)) || now.Before(latest(m.recovered, m.credible)) || m.paused.After(since) || m.lacked.After(since):
 		return Unsure
 	case m.health == sound:
 		return Failed

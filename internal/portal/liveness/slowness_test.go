@@ -211,3 +211,115 @@ func TestALonePortalHeedsTheRefusalsOfARelayThatWasSlow(t *testing.T) {
 	b.stop(r)
 	b.loses(r, liveness.Gone, 0, 6*s)
 }
+
+// machineAcknowledges has r stand still for a time, while a machine so far away takes what its uplink is sent.
+func (b *bench) machineAcknowledges(r *host, trip, lasts time.Duration) {
+	b.standStill(r, lasts)
+	for at := b.now + s; at < b.now+min(lasts, 15*s); at += step {
+		b.at(at, func() { b.step(liveness.Acknowledged{Relay: r.key, Trip: trip}) })
+	}
+}
+
+// Bug 4359.
+func TestARelayThatIsKnownToBeStarvedIsKept(t *testing.T) {
+	for name, starve := range map[string]func(*bench, *host, time.Duration){
+		"by its word": func(b *bench, r *host, d time.Duration) {
+			b.step(liveness.Strained{Relay: r.key, Drops: true})
+			b.wait(30*s, r)
+			b.standStill(r, d)
+		},
+		"by its machine": func(b *bench, r *host, d time.Duration) { b.machineAcknowledges(r, r.rtt, d) },
+	} {
+		for _, with := range []company{sibling, standby, siblingDown, lone} {
+			for _, stall := range []time.Duration{6 * s, 15 * s, 40 * s} {
+				t.Run(fmt.Sprintf("%s, for %v, sibling %s", name, stall, with), func(t *testing.T) {
+					b := newBench(t, 8, with)
+					starve(b, b.relays[0], stall)
+					b.wait(stall+time.Minute, b.relays[0])
+					b.noneLost()
+				})
+			}
+			t.Run(fmt.Sprintf("%s, for good, sibling %s", name, with), func(t *testing.T) {
+				b := newBench(t, 8, with)
+				starve(b, b.relays[0], time.Hour)
+				b.loses(b.relays[0], liveness.Gone, 40*s, 50*s)
+			})
+		}
+	}
+}
+
+func TestNeitherAProxyNorAnOldShortageDelaysAVerdict(t *testing.T) {
+	for name, die := range map[string]func(*bench, *host){
+		"a proxy acknowledges": func(b *bench, r *host) { b.machineAcknowledges(r, ms/10, time.Hour) },
+		"it was only full":     func(b *bench, r *host) { b.step(liveness.Strained{Relay: r.key}); r.dies = b.now },
+		"its port refuses":     func(b *bench, r *host) { b.step(liveness.Strained{Relay: r.key, Drops: true}); b.stop(r) },
+		"it has been well since": func(b *bench, r *host) {
+			b.step(liveness.Strained{Relay: r.key, Drops: true})
+			b.wait(timing.Minute+s, r)
+			r.dies = b.now
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 8, sibling)
+			die(b, b.relays[0])
+			b.loses(b.relays[0], liveness.Gone, 0, 6*s)
+		})
+	}
+}
+
+// Limit 44: it answers just before each verdict, and says that it is starved.
+func TestAClaimToBeStarvedEndsAtTheBound(t *testing.T) {
+	b := newBench(t, 8, sibling)
+	r := b.relays[0]
+	for at := b.now; at < b.now+timing.DoubtBound; at += 41 * s {
+		b.at(at, func() { b.step(liveness.Strained{Relay: r.key, Drops: true}); b.standStill(r, 40*s) })
+	}
+	if b.wait(timing.DoubtBound-30*s, r); r.gone == never {
+		t.Error("its people's doubt will end before they have a successor")
+	}
+}
+
+// Bug 4359. Its timers are never a beat late, and its sibling has nothing to compare with.
+func TestAStarvedPortalTakesNoSilenceForEvidence(t *testing.T) {
+	b := newBench(t, 8, standby)
+	b.sibling = func(*host) liveness.Outcome { return liveness.Unchecked }
+	b.starved = true
+	b.relays[0].dies = b.now
+	b.stop(b.relays[1])
+	b.loses(b.relays[1], liveness.Gone, 0, timing.Settle) // A refusal is an answer.
+	if b.wait(2*time.Minute, b.relays[0]); b.relays[0].gone != never {
+		t.Error("it judged a relay by silence alone")
+	}
+	b.step(liveness.Onlooking{})
+	if b.wait(s); b.machine.Testify(zero.Add(b.now), zero.Add(b.now-s)) != liveness.Unsure {
+		t.Error("it testifies to a sibling")
+	}
+	b.starved = false
+	b.loses(b.relays[0], liveness.Gone, 0, 3*s)
+}
+
+// Bug 4361. The bound spares people a voucher, so it has no use while none of them is in doubt.
+func TestASlowPortalGivesUpNoRelayThatNobodyAsksAbout(t *testing.T) {
+	b := newBench(t, 3, standby)
+	b.sibling = func(*host) liveness.Outcome { return liveness.Unchecked }
+	b.slowDown(7 * s)
+	b.wait(2 * timing.DoubtBound)
+	b.slowDown(40 * ms)
+	b.wait(time.Minute)
+	b.noneLost()
+}
+
+func TestAVerdictCarriesItsEvidence(t *testing.T) {
+	b := newBench(t, 8, sibling)
+	var e liveness.Evidence
+	b.log = func(a liveness.Action) {
+		if c, ok := a.(liveness.Change); ok && c.To.Lost() && !c.From.Lost() {
+			e = c.Evidence
+		}
+	}
+	b.relays[0].dies = b.now
+	b.loses(b.relays[0], liveness.Gone, 0, 6*s)
+	if e.Fault != liveness.Silent || e.Unheard < timing.Settle || e.Rounds < 4 || e.Sibling != liveness.Failed || e.Refused || e.Starved+e.PortalStarved > 0 {
+		t.Errorf("%+v", e)
+	}
+}

@@ -41,17 +41,6 @@ func (t *trial) steady() time.Duration {
 	return timing.Steady * time.Duration(min(max(t.ended, 1), mostSteadies))
 }
 
-// cleared reports whether r's run ends its trial. A relay that has refused, and still misses handshakes, leaves its users little
-// room for evidence. So while they ask, its trial only rests, until the run is of the longest. A portal that watches in turns could see no such run.
-func (m *Machine) cleared(r *relay) bool {
-	asked := m.now.Sub(r.asked) <= timing.AskEvery+timing.PassOnEvery
-	ragged := r.run.gap() > max(raggedGap, slowBeat+lagTrips*r.quickest) // A gap includes the time that a handshake takes.
-	if asked && r.trial.ended > 0 && ragged && !m.short() {
-		return r.run.length() >= mostSteadies*timing.Steady
-	}
-	return r.servesSteadily()
-}
-
 func (r *relay) servesSteadily() bool {
 	return r.fault == Serving && r.run.length() >= r.trial.steady()
 }
@@ -78,16 +67,20 @@ func (r *relay) lookAnswered(now time.Time, a Answer) {
 }
 
 // word returns what a sibling has said of r's present fault, unless that is stale. A sibling misses any relay
-// behind NAT that has not attached to it, so that is evidence only once the relay would have. To replace an awaited one reveals nothing.
+// behind NAT that has not attached to it, so that is evidence only once the relay would have.
 func (m *Machine) word(r *relay) Outcome {
 	t := &r.trial
 	stale := m.now.Sub(t.looked) > 2*(r.lookWait()+LookSlack+m.beat()) || t.looked.Before(r.silence.since)
 	missed := t.word == Failed || t.word == Unchecked
-	if stale || missed && r.behindNAT && !r.awaited && !m.wouldBeBack(r) {
+	if stale || missed && r.mayBeFailingOver() && !m.wouldBeBack(r) {
 		return Unsure
 	}
 	return t.word
 }
+
+// mayBeFailingOver reports whether r is to be given the time for that. To lose one that no home knows reveals nothing,
+// while a dead one that stays in the reserve may be drawn, and use up a home's budget.
+func (r *relay) mayBeFailingOver() bool { return r.behindNAT && r.seated && !r.awaited }
 
 // wouldBeBack reports whether a sound relay behind NAT would have attached somewhere by now.
 func (m *Machine) wouldBeBack(r *relay) bool {
@@ -147,9 +140,9 @@ func (m *Machine) count(r *relay) {
 func (m *Machine) needsOnlooker(r *relay) bool {
 	left, word := timing.Settle-m.now.Sub(r.silentSince()), m.word(r)
 	switch {
-	case r.behindNAT && r.prompt:
+	case r.mayBeFailingOver() && r.prompt:
 		left += timing.CloseFailover - timing.Settle
-	case r.behindNAT && !r.awaited:
+	case r.mayBeFailingOver():
 		left += slowReturn - timing.Settle
 	case !r.attached || m.refuses(r):
 		return true
@@ -164,6 +157,7 @@ func (m *Machine) blames(r *relay) bool {
 	switch word := m.word(r); {
 	case m.now.Sub(r.trial.elsewhere) < failover,
 		r.fault != Silent && m.starved(),
+		m.lacks() && !m.refuses(r) && (r.fault != Silent || word != Failed),
 		r.ails() && m.epidemic,
 		r.fault == Unattached && m.now.Sub(latest(m.ingressOpen, r.trial.since)) > timing.Settle,
 		r.fault == Unregistered && r.entry == Withheld:
@@ -199,7 +193,7 @@ func (m *Machine) verdict(r *relay) (_ State, due bool) {
 	switch t := &r.trial; {
 	case t.since.IsZero(), !r.examined(), m.now.Sub(r.judged) < VerdictLife, to == Closed && r.stage == Closed:
 		return to, false
-	case m.health == cutOff, m.paused.After(m.ended):
+	case m.health == cutOff, m.paused.After(m.ended), m.mayBeStarved(r):
 		return to, false
 	case r.fault == Silent && m.clearlyDead(r):
 		return to, true
@@ -208,7 +202,9 @@ func (m *Machine) verdict(r *relay) (_ State, due bool) {
 		// A portal in trouble takes a sound sibling's word, once the relay has had time to fail over.
 		confirmed := r.fault == Silent && m.word(r) == Failed && min(t.doubt, m.now.Sub(r.silence.since)) >= failover
 		proved := (t.spent >= 1 || confirmed) && m.blames(r)
-		return to, failing && m.ended.Equal(m.now) && (proved || t.doubt >= timing.SilenceBound)
+		// The bound is no evidence. It only keeps people from paying when their own doubt ends, so it waits until some ask.
+		overdue := t.doubt >= timing.SilenceBound && (r.watched(m.now) || !r.seated)
+		return to, failing && m.ended.Equal(m.now) && (proved || overdue)
 	}
 }
 
@@ -224,7 +220,7 @@ func (m *Machine) clearlyDead(r *relay) bool {
 	if s.rounds < needed || m.now.Sub(s.counted) < lagTrips*r.lag || m.health == sound && m.now.Before(m.recovered) {
 		return false
 	}
-	if r.attachedAt.IsZero() && m.now.Sub(s.since) < comeBack || m.mayStandStill(r) {
+	if r.attachedAt.IsZero() && m.now.Sub(s.since) < comeBack || m.mayStandStill(r) || m.lacks() && !m.refuses(r) {
 		return false
 	}
 	if m.lone {
@@ -256,9 +252,9 @@ func (m *Machine) judge() {
 }
 
 func (m *Machine) condemn(r *relay, to State) {
-	r.judged, r.run, r.vouched, r.silence.rounds = m.now, nil, nil, 0
+	m.out = append(m.out, Change{Relay: r.key, From: r.stage, To: to, Evidence: m.evidence(r)})
+	r.stage, r.judged, r.run, r.vouched, r.silence.rounds = to, m.now, nil, nil, 0
 	m.hurryUntil = m.now.Add(VerdictLife) // in case the report is lost
-	m.setStage(r, to)
 	m.tell(r)
 }
 

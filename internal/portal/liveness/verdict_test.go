@@ -332,13 +332,13 @@ func TestARelayThatOnlyShakesHandsLeavesTheReserve(t *testing.T) {
 	b.loses(r, liveness.Closed, timing.Settle, 13*s)
 }
 
-// Bug 2265. Each run is steady, but a ragged one leaves no room for evidence against a relay that gives its users scraps.
-func TestOnlyARelayThatRefusesAndStaysRaggedIsGivenUpForOutagesFarApart(t *testing.T) {
-	for name, c := range map[string]struct{ refuses, ragged, asked, lost bool }{
-		"all three":         {true, true, true, true},
-		"it never refuses":  {false, true, true, false},
-		"it recovers fully": {true, false, true, false},
-		"nobody asks":       {true, true, false, false},
+// Bug 4416: it serves steadily between them, so they do not add up, whoever asks.
+func TestNoRelayIsGivenUpForOutagesFarApart(t *testing.T) {
+	for name, c := range map[string]struct{ refuses, ragged, asked bool }{
+		"all three":         {true, true, true},
+		"it never refuses":  {false, true, true},
+		"it recovers fully": {true, false, true},
+		"nobody asks":       {true, true, false},
 	} {
 		b := newBench(t, 8, sibling)
 		r := b.relays[0]
@@ -357,8 +357,8 @@ func TestOnlyARelayThatRefusesAndStaysRaggedIsGivenUpForOutagesFarApart(t *testi
 				b.wait(14 * s)
 			}
 		}
-		if lost := r.gone != never; lost != c.lost {
-			t.Errorf("%s: it was given up: %v", name, lost)
+		if r.gone != never {
+			t.Errorf("%s: it was given up", name)
 		}
 	}
 }

@@ -41,26 +41,23 @@ func (o *Office) load() {
 	}
 }
 
-// Keep saves the notices whenever there are new ones, and when none is left.
-func (o *Office) Keep(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-o.toKeep:
-		}
-		var notices unsent
-		o.mu.Lock()
-		for _, n := range o.postings {
-			notices = append(notices, n.Notice)
-		}
-		o.mu.Unlock()
-		err := o.Disk.Try(func() error { return host.WriteFile(o.unsentFile(), wire.Marshal(&notices), 0o600) })
-		o.Disk.Note(o.unsentFile(), err)
-		if err != nil {
-			host.Wake(o.toKeep)
-			host.Sleep(ctx, diskRetry)
-		}
-		host.Sleep(ctx, time.Duration(len(notices))*restPerNotice)
+// Keep saves the notices whenever there are new ones, when none is left, and when ctx ends.
+func (o *Office) Keep(ctx context.Context) { host.KeepSaved(ctx, o.toKeep, o.save) }
+
+// save returns how long to rest.
+func (o *Office) save() time.Duration {
+	var notices unsent
+	o.mu.Lock()
+	for _, n := range o.postings {
+		notices = append(notices, n.Notice)
 	}
+	o.mu.Unlock()
+	err := o.Disk.Try(func() error { return host.WriteFile(o.unsentFile(), wire.Marshal(&notices), 0o600) })
+	o.Disk.Note(o.unsentFile(), err)
+	rest := time.Duration(len(notices)) * restPerNotice
+	if err != nil {
+		host.Wake(o.toKeep)
+		rest += diskRetry
+	}
+	return rest
 }

@@ -9,13 +9,11 @@ package peers
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -91,7 +89,7 @@ type peer struct {
 type refusals struct{ first, last time.Time }
 
 func (peer *peer) noteDial(err error) {
-	if !errors.Is(err, syscall.ECONNREFUSED) {
+	if !host.IsRefused(err) {
 		peer.refusals.Store(nil)
 		return
 	}

@@ -7,11 +7,9 @@ package siblings
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -148,7 +146,7 @@ func Seek(ctx context.Context, wait time.Duration, dial func(context.Context) er
 			if err := dial(ctx); err == nil {
 				reached.Store(true)
 				cancel()
-			} else if errors.Is(err, syscall.ECONNREFUSED) {
+			} else if host.IsRefused(err) {
 				refusals.Add(1)
 			}
 		})

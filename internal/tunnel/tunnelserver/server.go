@@ -78,7 +78,7 @@ type Config struct {
 	// applies the exit policy, and may return a [tunnel.Refusal].
 	Dial DialFunc
 	// Answered, if not nil, is told when a connection from Dial has brought its first bytes.
-	Answered func(target string)
+	Answered func(owner quota.Owner, target string)
 	// DialUDP, if not nil, does the same for UDP: each Read and Write is one datagram.
 	DialUDP DialFunc
 	// Admit, if not nil, waits for a processor for a handshake, and reports whether one came: see package admission.

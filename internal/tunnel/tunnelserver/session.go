@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -249,7 +248,7 @@ func (s *session) serveStream(place *place) error {
 			stream.Write([]byte{0}) // If that fails, so does Join.
 		}
 		if answered := s.server.cfg.Answered; answered != nil {
-			stream.firstWrite = func() { answered(target) }
+			stream.firstWrite = func() { answered(*s.owner.Load(), target) }
 		}
 		tunnel.Join(stream, tunnel.Linger(conn, s.waitingRoom(place)))
 	}
@@ -321,7 +320,7 @@ func refusalFor(err error) tunnel.Refusal {
 	if _, ok := errors.AsType[*net.DNSError](err); ok && !os.IsTimeout(err) {
 		return tunnel.ErrNoSuchHost
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) {
+	if host.IsRefused(err) {
 		return tunnel.ErrRefused
 	}
 	return tunnel.ErrUnreachable

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/stream"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
@@ -37,6 +38,14 @@ func ListenEnroller(h *host.Host, addr string, network record.Hash, operator rec
 // ListenIngress opens the ingress of the portal that has seed. See [carrier.ListenConfig] for now.
 func ListenIngress(h *host.Host, addr string, portal record.Seed, now func() time.Time) (net.Listener, error) {
 	return tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: h.Sockets(), Addr: addr, Key: ingressKey(portal), Now: now})
+}
+
+// Socket returns the TCP connection under one that an enroller or an ingress accepted. It is not for reading or writing.
+func Socket(conn net.Conn) net.Conn {
+	if sealed, ok := conn.(*stream.Conn); ok {
+		return sealed.Conn
+	}
+	return conn
 }
 
 var errUnproved = errors.New("the relay did not prove its key")
