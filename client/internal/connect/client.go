@@ -66,6 +66,7 @@ type Config struct {
 	// LookupFront, if not nil, asks the resolver that Host's dials use.
 	LookupFront gatewayhttp.Lookup
 	Proxied     bool // see machine.Now
+	WithoutTLS  bool // likewise
 }
 
 // ErrClosed is returned by a Client that has been closed.
@@ -231,6 +232,9 @@ func (c *Client) Close() error {
 	c.cancel()
 	c.mu.Unlock()
 	c.wg.Wait()
+	c.mu.Lock()
+	c.shortage.watch(nil, false)
+	c.mu.Unlock()
 	c.tunnel.Close()
 	if c.servers != nil {
 		c.servers.Close()
