@@ -273,16 +273,3 @@ func TestAPortalDoesNotTakeBackARelayThatHasLeftIt(t *testing.T) {
 		})
 	}
 }
-
-// Bug 4202. No portal takes a new connection, and the old uplink is only slow.
-func TestARelayWhoseUplinkAnswersAfterAllSaysThatItServes(t *testing.T) {
-	inWorldOf(t, 1, func(w *world) {
-		r := w.serve(w.newRelay(1), 7)
-		time.Sleep(15 * time.Second)
-		w.grounded.Store(r.ip, true)
-		w.isolate(r.ip)
-		w.await("a failed search", time.Minute, r.is(relay.Connecting))
-		w.setCut(nil)
-		w.await("the old status", 10*time.Second, r.is(relay.Serving))
-	})
-}

@@ -133,3 +133,29 @@ func TestAGatewayThatIsCutOffIsUnhealthy(t *testing.T) {
 		})
 	}
 }
+
+// Bug 4372. It has no sibling to send the relay to.
+func TestAPortalThatMissesAWholeShardIsUnhealthy(t *testing.T) {
+	inWorldOf(t, 1, func(w *world) {
+		portal := w.portals[0]
+		portal.crash()
+		portal.Metrics = metrics.New()
+		portal.start()
+		health := func() string {
+			page := httptest.NewRecorder()
+			portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+			return page.Body.String()
+		}
+		time.Sleep(3 * time.Second)
+		var before []*process
+		w.losesItsShards(func(_ *testRelay, lost []*process) { // An epoch here is shorter than the minute.
+			w.cutOff(slices.Concat(before, lost), portal)
+			before = lost
+		})
+		if !strings.Contains(health(), "no node of one shard") {
+			w.Errorf("it says %q", health())
+		}
+		w.setCut(nil)
+		w.await("its recovery", 30*time.Second, func() bool { return !strings.Contains(health(), "nodes: ") })
+	})
+}

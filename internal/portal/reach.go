@@ -28,6 +28,7 @@ type reach struct {
 	nodes  time.Time // a majority of those that it pinged
 	relays time.Time // one on its uplink, unless it has none to hear
 	doors  time.Time // no reason to think its ingress or its enroller shut
+	shards time.Time // an answer from each that its relays write to
 }
 
 // lacking returns for how long the portal has been without one or the other.
@@ -64,6 +65,9 @@ func (p *portal) checkNodes() error {
 	defer p.mu.Unlock()
 	if time.Since(p.reach.nodes) > reachPatience {
 		return errors.New("most nodes have not answered for a minute, so its relays cannot register: if the nodes are up, let the egress reach them all; if they are down, keep this portal running")
+	}
+	if time.Since(p.reach.shards) > reachPatience {
+		return errors.New("no node of one shard has answered for a minute, so some of its relays cannot register: if the nodes are up, let the egress reach them all; if they are down, keep this portal running")
 	}
 	return nil
 }

@@ -44,21 +44,28 @@ func (a *attachment) noteDelivery(g record.Grant, d *message.Delivered) {
 
 func (p *portal) watchShards(ctx context.Context) {
 	var found map[uplink.Shard]int // by how many checks on end each was better reached from a sibling
+	var lost []uplink.Shard        // those that the last check missed
 	for host.Sleep(ctx, checkShardsEvery) {
-		suspects := p.unansweredShards()
+		suspects := p.unansweredShards(lost)
 		shards := slices.SortedFunc(maps.Keys(suspects), func(a, b uplink.Shard) int { return found[b] - found[a] })
 		shards = shards[:min(len(shards), maxShardChecks)]
-		better := make([]bool, len(shards))
+		missed, better := make([]bool, len(shards)), make([]bool, len(shards))
 		var checks sync.WaitGroup
 		for i, shard := range shards {
-			checks.Go(func() { better[i] = p.missesShard(ctx, shard) && p.siblingReaches(ctx, shard) })
+			checks.Go(func() {
+				missed[i] = p.missesShard(ctx, shard)
+				better[i] = missed[i] && p.siblingReaches(ctx, shard)
+			})
 		}
 		checks.Wait()
 
 		before := found
-		found = map[uplink.Shard]int{}
+		found, lost = map[uplink.Shard]int{}, nil
 		p.mu.Lock()
 		for i, shard := range shards {
+			if missed[i] {
+				lost = append(lost, shard)
+			}
 			if better[i] {
 				found[shard] = before[shard] + 1
 			}
@@ -70,15 +77,23 @@ func (p *portal) watchShards(ctx context.Context) {
 				}
 			}
 		}
+		if len(lost) == 0 {
+			p.reach.shards = time.Now()
+		}
 		p.mu.Unlock()
 	}
 }
 
 // unansweredShards returns the shards to check, and whose they are. A portal that is cut off moves all its relays instead.
-func (p *portal) unansweredShards() map[uplink.Shard][]*relay {
+func (p *portal) unansweredShards(lost []uplink.Shard) map[uplink.Shard][]*relay {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	suspects, cutOff := map[uplink.Shard][]*relay{}, p.reach.cutOff(time.Now())
+	for _, shard := range lost { // It is checked until it answers, though its relays may have left.
+		if !cutOff && shard.Epoch >= p.conditions.present {
+			suspects[shard] = nil
+		}
+	}
 	for _, r := range p.relays {
 		switch {
 		case r.unanswered == nil:

@@ -20,3 +20,12 @@ func TestOnlyAPromptRelayBehindNATIsJudgedPromptly(t *testing.T) {
 		b.loses(r, liveness.Gone, wait, wait+500*ms)
 	}
 }
+
+// Bug 4763: until then it may be drawn as a successor.
+func TestADeadRelayBehindNATSoonLeavesTheReserve(t *testing.T) {
+	b := newBench(t, 20, sibling)
+	r := b.relays[0]
+	b.step(liveness.Listed{Relay: r.key, Here: true, BehindNAT: true, WidePrefix: r.prefix(0)})
+	r.dies = b.now
+	b.loses(r, liveness.Gone, 0, timing.Settle+s)
+}
