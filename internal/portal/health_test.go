@@ -152,9 +152,7 @@ func TestAPortalThatMissesAWholeShardIsUnhealthy(t *testing.T) {
 			w.cutOff(slices.Concat(before, lost), portal)
 			before = lost
 		})
-		if !strings.Contains(health(), "no node of one shard") {
-			w.Errorf("it says %q", health())
-		}
+		w.await("the alarm", epoch, func() bool { return strings.Contains(health(), "no node of one shard") })
 		w.setCut(nil)
 		w.await("its recovery", 30*time.Second, func() bool { return !strings.Contains(health(), "nodes: ") })
 	})
