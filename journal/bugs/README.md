@@ -701,3 +701,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4051](4051-invite-took-the-users-own-voucher.md) `invite` gave away the voucher that its cut-off user had just solved.
 - [4356](4356-spares-after-a-long-outage.md) Clients passed over, and then deleted, spares that the council would have taken.
 - [4252](4252-no-dial-without-tls.md) Outages, proxies and borders made clients dial their relays without TLS (also 2442 and 4377).
+- [4005](4005-a-restore-forgot-revocations.md) A whole restore forgot revocations, and armings (4004).
+- [4152](4152-a-mark-in-the-reserve.md) A byte-order mark in `reserve` brought a blocked front back.
+- [4250](4250-long-headers-ended-a-shared-connection.md) One visitor's long header ended a connection that others share.
+- [4251](4251-a-missing-part-counted-as-overload.md) A missing part counted as overload, which stopped updates.
+- [4254](4254-the-tunnel-knew-only-the-rosters-front.md) After a change of fronts, connected clients showed the gateway their addresses.
+- [4255](4255-late-handshakes-froze-a-client.md) Late handshakes froze a client for good.
+- [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
+- [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
