@@ -22,6 +22,8 @@ func Page(l phrase.Language, s client.Status, socks string, now time.Time) statu
 	p := Frame(l)
 	p.Mood, p.Headline, p.Text, p.Warnings = statuspage.Waiting, describe(l, s, now), outlook(l, s, now), warnings(l, s)
 	switch { // In an outage the details change every second, so the headline says only what the person can do.
+	case s.SitesSilent:
+		p.Mood = statuspage.Failing
 	case s.Phase == client.Connected:
 		p.Mood = statuspage.Working
 	case s.Lifeline:

@@ -73,5 +73,5 @@ func (r *Reporter) Run(ctx context.Context, now func() time.Time) {
 // notable reports whether a change of status deserves a line. A puzzle gets one for each tenth.
 func notable(old, s client.Status) bool {
 	anotherTenth := int(10*s.PuzzleDone) != int(10*old.PuzzleDone)
-	return s.Phase != old.Phase || s.Dormant != old.Dormant || s.Reason != old.Reason || s.Line != old.Line || !s.RetryAt.Equal(old.RetryAt) || anotherTenth
+	return s.Phase != old.Phase || s.Dormant != old.Dormant || s.SitesSilent != old.SitesSilent || s.Reason != old.Reason || s.Line != old.Line || !s.RetryAt.Equal(old.RetryAt) || anotherTenth
 }

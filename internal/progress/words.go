@@ -44,6 +44,9 @@ func describe(l phrase.Language, s client.Status, now time.Time) string {
 		if s.Dormant {
 			return l.Say("Ready. Nothing is using the proxy, so the connection is closed until something does.")
 		}
+		if s.SitesSilent {
+			return l.Say("Your relay works, but sites do not answer. If they are not down, the fault is the network's, and costs you no voucher.")
+		}
 		if s.Line == client.LineFrozen {
 			return l.Say("Connected, but slowly.")
 		}

@@ -24,8 +24,8 @@ type Route struct {
 	Kind     kinds.Kind
 	Operator record.Key // the key that the portal must prove
 
-	// Thawed, if not nil, has the relay reached by a braid, for a line that freezes connections. See [braid.Dialer].
-	Thawed    func()
+	// Tried, if not nil, has the relay reached by a braid, for a line that freezes connections. See [braid.Dialer].
+	Tried     func(freezes bool)
 	Allowance int
 }
 
@@ -45,7 +45,7 @@ func (r Route) DialRelay(ctx context.Context, dialer carrier.Dialer, first []byt
 	if err != nil {
 		return nil, err
 	}
-	if r.Thawed == nil {
+	if r.Tried == nil {
 		return dialer.Dial(ctx, disguise, r.Route, first)
 	}
 	dialer.Shape = r.Secret.Shape().Frugal()
@@ -62,14 +62,14 @@ func (r Route) DialRelay(ctx context.Context, dialer carrier.Dialer, first []byt
 	if r.Plain {
 		kind = kinds.TCP
 	}
-	return braid.Dialer{Kind: kind, Allowance: r.Allowance, Strand: strand, Thawed: r.Thawed}.Dial(ctx, first)
+	return braid.Dialer{Kind: kind, Allowance: r.Allowance, Strand: strand, Tried: r.Tried}.Dial(ctx, first)
 }
 
 // connectFirst opens the route's TCP connection, if it has just one, and has sockets give that to the carrier.
 // A dial of a blocked relay so ends before any key has been made. Call closeUnused when the dial is over.
 func (r Route) connectFirst(ctx context.Context, sockets *carrier.Sockets) (closeUnused func(), _ error) {
 	_, unknown := r.Kind.Carrier()
-	if unknown != nil || r.Kind.OverUDP() || r.Thawed != nil || sockets.DialTCP == nil {
+	if unknown != nil || r.Kind.OverUDP() || r.Tried != nil || sockets.DialTCP == nil {
 		return func() {}, nil
 	}
 	raw, err := sockets.DialTCP(ctx, r.Addr.String())
@@ -162,7 +162,7 @@ func (s *openings) dial(ctx context.Context, dialer carrier.Dialer, route Route,
 		dialer.Thinned = func() { arrivals.Note(); thinned() }
 	}
 	var wire *line.Progress
-	if route.Thawed == nil {
+	if route.Tried == nil {
 		wire = new(line.Progress)
 		dialer.Sockets.DialTCP, dialer.Sockets.DialUDP = wire.Dialer(dialer.Sockets.DialTCP), wire.Dialer(dialer.Sockets.DialUDP)
 	}
@@ -180,7 +180,7 @@ func (s *openings) dial(ctx context.Context, dialer carrier.Dialer, route Route,
 		return conn, err
 	}
 	var c *Conn
-	if route.Kind == kinds.UDP && route.Thawed == nil {
+	if route.Kind == kinds.UDP && route.Tried == nil {
 		c, err = s.connect(ctx, open, route.Public, route.Operator, arrivals)
 	} else {
 		c, err = connect(ctx, open, route.Operator, arrivals)
@@ -194,7 +194,7 @@ func (s *openings) dial(ctx context.Context, dialer carrier.Dialer, route Route,
 	// So is the time since TCP connected. A far longer wait before that was a break in the path, and would hide the next.
 	rest := time.Since(began) - connecting
 	c.lateAfter, c.timing = lateMargin+rest+min(connecting, 2*rest), resumable.TimingOf(route.Secret.Shape())
-	if route.Thawed == nil {
+	if route.Tried == nil {
 		c.lateMargin = lateMargin
 	} else if route.Kind == kinds.Punched { // An answer may wait for a strand, and its call for new connections to a gateway.
 		c.lateAfter += 2 * rest

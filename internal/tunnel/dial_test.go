@@ -334,7 +334,7 @@ func isClosed(c <-chan struct{}) bool {
 func TestARelayCarriesASessionOverABraid(t *testing.T) {
 	onEachKind(t, func(t *testing.T, w *world) {
 		route, _ := w.relay(w.server, nil)
-		route.Thawed = func() {}
+		route.Tried = func(bool) {}
 		w.checkEcho(w.session(route), 50_000)
 	})
 }

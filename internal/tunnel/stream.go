@@ -3,6 +3,7 @@ package tunnel
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -41,6 +42,8 @@ type Stream struct {
 	moved   <-chan struct{}
 	session *session
 	client  *Client
+
+	answered atomic.Bool
 }
 
 type groupKey struct{}
@@ -99,8 +102,14 @@ func Heard(ctx context.Context, conn net.Conn) bool {
 	return ok && m.Heard(ctx)
 }
 
+// Answered reports whether a byte has been read from it.
+func (s *Stream) Answered() bool { return s.answered.Load() }
+
 func (s *Stream) Read(p []byte) (int, error) {
 	n, err := s.Stream.Read(p)
+	if n > 0 {
+		s.answered.Store(true)
+	}
 	return n, refusalIn(err)
 }
 

@@ -84,7 +84,7 @@ func TestAFrozenLineIsResumedAndCostsNoVoucher(t *testing.T) {
 		}
 		select {
 		case <-reported:
-		default:
+		case <-time.After(20 * time.Second): // It first makes sure.
 			t.Error("the person was not told")
 		}
 		w.wantHomes(1)

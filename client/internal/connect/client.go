@@ -113,6 +113,7 @@ type Client struct {
 	onNetwork    context.Context // see presentNetwork
 	leaveNetwork context.CancelFunc
 	survey       *lineSurvey // the latest, if any
+	sites        sites       // since the tunnel was last given a connection
 
 	driver
 	tickets          usedTickets
@@ -304,8 +305,13 @@ func (c *Client) Dial(ctx context.Context, target string) (*tunnel.Stream, error
 		if err := c.Connect(ctx); err != nil {
 			return nil, err
 		}
-		if stream, err := c.tunnel.Open(ctx, target); !errors.Is(err, tunnel.ErrDown) {
-			return stream, err
+		if stream, err := c.tunnel.Open(ctx, target); err == nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.sites = c.sites.with(target, stream)
+			return stream, nil
+		} else if !errors.Is(err, tunnel.ErrDown) {
+			return nil, err
 		}
 	}
 }

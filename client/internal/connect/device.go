@@ -59,6 +59,7 @@ func (c *Client) RoutesChanged(changed host.Families) {
 			return
 		}
 		c.leaveNetwork()
+		c.freezes = false
 		c.onNetwork, c.leaveNetwork = context.WithCancel(c.ctx)
 		if c.servers != nil {
 			c.servers.NetworkChanged()

@@ -27,6 +27,7 @@ import (
 // Client.step, and all that it calls, runs with the lock held; goroutines take it through update.
 type driver struct {
 	lastUsed usedConn
+	freezes  bool // a braid has shown that this network does
 	shortage shortageWatch
 	evidence string // see Status
 	machine  *ask.Machine
@@ -163,7 +164,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		if present, _ := c.tunnel.Portal(); had && present != left {
 			c.servers.PortalChanged()
 		}
-		c.dialled, c.used = nil, time.Now()
+		c.dialled, c.used, c.sites = nil, time.Now(), nil
 	case machine.Test:
 		c.start(a.ID, c.test)
 	case machine.Compare:
@@ -334,7 +335,7 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	route.Seen, route.Plain = relay.Seen, guess.plain
 	if guess.braided {
 		route.Allowance = guess.allowance
-		route.Thawed = func() { c.update(func() { c.rememberFreezing(false) }) }
+		route.Tried = func(freezes bool) { c.update(func() { c.braidTried(freezes) }) }
 	}
 	// Time since the wallet was loaded has certainly passed since then too, so this comes
 	// in the end to a relay that has restarted, however wrong the device's clock.

@@ -44,6 +44,9 @@ func Examine(ctx context.Context, cfg Config, report func(discover.Finding)) (ok
 	ok = ok && step("the council", c.servers.ExamineCouncil(ctx), string(discover.NoCouncil))
 	c.update(c.rememberPrivateRelay)
 	w, mayLookUp := c.snapshot(), ok
+	if c.servers.Network().TooOld() {
+		ok = step("this version", false, "it is too old to be given a relay: please update it")
+	}
 	present := sync.OnceValues(func() ([]wallet.Relay, bool) {
 		if !mayLookUp || w.Identity == nil {
 			return nil, false

@@ -50,6 +50,12 @@ func (c *Client) guessFreezing(relay record.Key) freezeGuess {
 	return g
 }
 
+// braidTried takes what a braid has found out. Until then the wallet has only a guess, which one passing fault can bring on.
+func (c *Client) braidTried(freezes bool) {
+	c.freezes = freezes
+	c.rememberFreezing(freezes)
+}
+
 func (c *Client) rememberFreezing(frozen bool) {
 	if c.wallet.Frozen != frozen && c.ctx.Err() == nil {
 		c.wallet.Frozen = frozen

@@ -20,6 +20,8 @@ type Status struct {
 	// Dormant goes with the phase Connected. Nothing has used the tunnel for a while, so the
 	// client has closed it and sends nothing. It reconnects when the tunnel is next wanted.
 	Dormant bool `json:"dormant,omitempty"`
+	// SitesSilent goes with the phase Connected. The portal answers, but hardly any site that was lately dialled has sent a byte.
+	SitesSilent bool `json:"sites_silent,omitempty"`
 	// Lifeline says that the tunnel runs through a lifeline, which is slow, until the client has
 	// a relay again. The phase and its reason say why it has none, and are never Connected.
 	Lifeline   bool   `json:"lifeline,omitempty"`
@@ -74,7 +76,7 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Line = len(c.wallet.Spares), c.status.SaveError, c.view.Line
-	if c.wallet.Frozen && s.Line == "" {
+	if c.freezes && s.Line == "" {
 		s.Line = machine.LineFrozen
 	}
 	for _, spare := range c.wallet.Spares {
@@ -95,6 +97,7 @@ func (c *Client) currentStatus() Status {
 		}
 	}
 	s.Lifeline, s.NoLifeline, s.PuzzleNext = c.view.Lifeline, c.view.NoLifeline, c.puzzleTime()
+	s.SitesSilent = s.Phase == machine.Connected && !s.Dormant && c.sites.silent()
 	s.OfferWithoutTLS, s.WithoutTLS = c.view.OfferPlain, c.view.Plain
 	if s.Lifeline {
 		s.LifelineMB = c.lifelineMB

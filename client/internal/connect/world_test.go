@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,6 +46,7 @@ const worldEpoch, worldIP = 5, "192.0.2.1"
 // A world is a network that a test can make lie: gateways' sockets, relays and
 // a portal, with a scripted council and shard behind them.
 type world struct {
+	meter   host.Meter // of its clients
 	t       *testing.T
 	host    *host.Host // of every party
 	council recordtest.Council
@@ -148,6 +150,11 @@ func (w *world) newPortal(operator string) *tunnelserver.Server {
 func trueTime() timebound.Span { return timebound.Exactly(time.Now()) }
 
 func (w *world) dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
+	if strings.HasSuffix(target, ":9") {
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, far)
+		return near, nil
+	}
 	if target != "echo:7" {
 		return w.host.Dial(ctx, target)
 	}
@@ -428,6 +435,7 @@ func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *c
 
 func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration) *connect.Client {
 	cfg.Store, cfg.Host = d, &host.Host{
+		Meter:   &w.meter,
 		NowFunc: func() time.Time { return time.Now().Add(clockError) },
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 			var blocked bool

@@ -62,7 +62,7 @@ type Wallet struct {
 	HashMicros uint32
 
 	Paths
-	Frozen bool   // the line has frozen a connection, and has not since been seen to carry a long one
+	Frozen bool   // the line seems to have frozen a connection, and has not since been seen to carry a long one
 	Clock  []byte // from host.Clock.Save
 
 	Invited       record.Key   // of the voucher in the last invitation that it took

@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/progress"
 )
 
 var doctorCommand = cli.Command{
@@ -43,6 +44,10 @@ It does show that you use Hopscotch.`,
 					fmt.Printf("FAILS %s: %s\n", f.Step, f.Fault)
 				}
 			})
+			if r, _ := progress.ReadReport(*dir); err == nil && ok && r.SitesSilent && cli.DirInUse(*dir) {
+				fmt.Println("FAILS sites: hardly any that the running client has lately dialled has answered")
+				return errors.New("your relay works, but either those sites or the portal behind it do not")
+			}
 			if err == nil && !ok {
 				return errors.New("no way online was found: unless a step above says why, try another network or, if no gateway answers, a newer link")
 			}

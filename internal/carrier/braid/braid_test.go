@@ -58,7 +58,7 @@ func runApart(t *testing.T, roundTrip time.Duration, kind kinds.Kind, seed byte,
 		})
 		route := carrier.Route{Addr: addr, Secret: key.Secret, Public: key.Public}
 		sockets := w.net.Host("192.0.2.2").Sockets()
-		w.dialer = Dialer{Kind: kind, Thawed: func() { w.thawed.Store(true) }, Strand: func(ctx context.Context, first []byte, answered func(), patience time.Duration) (net.Conn, error) {
+		w.dialer = Dialer{Kind: kind, Tried: func(freezes bool) { w.thawed.Store(!freezes) }, Strand: func(ctx context.Context, first []byte, answered func(), patience time.Duration) (net.Conn, error) {
 			if role(first[1]) == trial && w.trialsFail {
 				return nil, io.EOF
 			}

@@ -28,8 +28,6 @@ const (
 	firstRest = 100 * time.Millisecond
 	// FirstPatience is for a dial that cannot afford repeats, and does not know how late its answer will be. Another is dialled if it was lost.
 	FirstPatience = 5 * time.Second
-	// trialAfter is how much a braid delivers before it is worth asking whether it is needed.
-	trialAfter = 64 << 10
 )
 
 // Strands are cut for a line that lets a connection carry between these, both ways together.
@@ -47,8 +45,8 @@ type Dialer struct {
 	// Strand opens a connection that begins with first. It calls answered, if that is not nil, as [carrier.Dialer] does,
 	// and has the patience of a [carrier.Flight].
 	Strand func(ctx context.Context, first []byte, answered func(), patience time.Duration) (net.Conn, error)
-	// Thawed is called if the line turns out not to freeze. The braid then goes on with one strand each way.
-	Thawed func()
+	// Tried is called if the braid finds out whether the line freezes. If it does not, the braid goes on with one strand each way.
+	Tried func(freezes bool)
 }
 
 func (d Dialer) budget() uint16 {
@@ -91,11 +89,7 @@ func (dialer Dialer) Dial(ctx context.Context, first []byte) (net.Conn, error) {
 	}
 	go d.carry(conn, 0, false) // It ends with the braid, as try does.
 	var trying sync.Once
-	return d.open(conn, func(total int64) {
-		if total >= trialAfter {
-			trying.Do(func() { go d.try() })
-		}
-	}), nil
+	return d.open(conn, func(int64) { trying.Do(func() { go d.try() }) }), nil
 }
 
 func (d *dialing) header(r role, budget uint16) []byte {
@@ -155,9 +149,13 @@ func (d *dialing) try() {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(d.ctx, func() { conn.Close() })()
-	conn.SetReadDeadline(time.Now().Add(dialTimeout))
-	if _, err := io.CopyN(io.Discard, conn, trialBytes+int64(d.trialExtra())); err == nil {
+	deadline := time.Now().Add(dialTimeout)
+	conn.SetReadDeadline(deadline)
+	n, err := io.CopyN(io.Discard, conn, trialBytes+int64(d.trialExtra()))
+	if err == nil {
 		d.thawed.Store(true)
-		d.Thawed()
+		d.Tried(false)
+	} else if n > 0 && host.Sleep(d.ctx, time.Until(deadline)) { // Any other fault would have ended the braid too.
+		d.Tried(true)
 	}
 }

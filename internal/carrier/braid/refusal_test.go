@@ -33,11 +33,11 @@ func TestABraidOutlivesStrandsThatABusyRelayRefuses(t *testing.T) {
 		var dials [trial + 1]atomic.Int32
 		w.refuse(func(r role) bool { return r != opener && dials[r].Add(1)%3 == 1 })
 		conn := w.open()
-		w.echo(conn, 2*trialAfter)
+		w.echo(conn, 128<<10)
 		if time.Sleep(dialTimeout); !w.thawed.Load() {
 			t.Error("it did not find out that the line is open")
 		}
-		w.echo(conn, 4*trialAfter)
+		w.echo(conn, 256<<10)
 	})
 }
 
