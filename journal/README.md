@@ -11,7 +11,7 @@ Read these first.
 - [001](001-the-job-and-the-target.md) The main job is the wait of a person who has no working relay, quoted beside the share of relays that the censor knows.
 - [900](900-the-client-decides-to-pay.md) The client alone decides to pay for a move, on a portal's signed facts. The ledger only checks. This is the central decision.
 - [910](910-the-clients-evidence.md) It pays on evidence, and silence is none. Without any, it waits five minutes.
-- [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave. Only [late arrivals](2501-late-arrivals.md) are spared that.
+- [1020](1020-every-block-is-outwaited.md) Every block is outwaited for 5 s, even in a wave.
 - [915](915-a-lifeline-of-plain-requests.md) A slow public lifeline carries the person meanwhile, so nothing irreversible is hurried.
 - [2530](2530-the-stall.md) The lifeline is dialled as soon as a relay's answer is overdue, so traffic does not wait for the verdict.
 - [2590](2590-tickets.md) A wave's public-key work is done in calm: clients get tickets, and [arm their vouchers](2560-armed-vouchers-and-bundles.md).
@@ -216,8 +216,9 @@ Read these first.
 - [1021](1021-other-wasted-vouchers.md) Vouchers spent on a silent portal's account or a dead successor's, and sound relays that were found gone.
 - [1133](1133-a-block-that-others-have-seen.md) Why a block that others have seen is outwaited afresh.
 - [1132](1132-the-tail-on-rough-lines.md) Why a few people on rough lines wait for minutes.
-- [2500](2500-trials.md) Where a client's seconds went in a wave, and trials in place of a steady line.
-- [2501](2501-late-arrivals.md) People who come after a block borrow the wait of those who left.
+- [2500](2500-trials.md) Where a client's seconds went in a wave, and trials in place of a steady line. *Partly taken back by [4413](bugs/4413-time-that-was-not-watched.md)*.
+- [2501](2501-late-arrivals.md) People who come after a block borrow the wait of those who left. *Withdrawn by [4412](bugs/4412-a-short-fault-at-a-launch.md)*.
+- [4841](4841-no-slack-at-the-end-of-a-lease.md) Why a lookup still returns a lease that has under a slack left.
 - [2263](2263-avoid-a-look.md) People who lost UDP paid for more relays over UDP.
 - [2841](2841-what-a-round-costs.md) What a round costs, round trip by round trip, and why a busy gateway multiplied it.
 - [3222](3222-two-rounds-on-real-processes.md) Two rounds on real processes: the client adds almost nothing to what its rule allows.
@@ -340,9 +341,9 @@ Read these first.
 - [1163](1163-lost-queries.md) Bug 443: lost DNS queries keep a person with a blocked relay.
 - [1892](1892-a-border-that-blocks-tls.md) A border that blocks `tls`.
 - [2280](2280-a-name-that-no-scanner-has.md) Every relay on `tls` is Caddy, with a name that no scanner has.
-- [2281](2281-a-second-way-to-the-same-relay.md) A client tries a second way to the same relay before it pays.
+- [2281](2281-a-second-way-to-the-same-relay.md) A client tries a second way to the same relay before it pays. *Only by agreement since [4252](bugs/4252-no-dial-without-tls.md)*.
 - [2282](2282-only-an-answer-is-progress.md) A block in one direction was noticed late, or never.
-- [3371](3371-a-bad-line-is-no-reason-to-drop-tls.md) Loss, or a proxy's early "connected", no longer brings a dial without TLS (most of bug 2442).
+- [3371](3371-a-bad-line-is-no-reason-to-drop-tls.md) Loss, or a proxy's early "connected", no longer brings a dial without TLS (most of bug 2442). *Superseded by [4252](bugs/4252-no-dial-without-tls.md)*.
 
 ## Overload and quotas
 

@@ -717,3 +717,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4255](4255-late-handshakes-froze-a-client.md) Late handshakes froze a client for good.
 - [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
 - [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
+- [2963](2963-a-starved-client-has-no-evidence.md) Starved clients, and those whose path was only late, paid to leave sound relays (also 4415).
+- [4413](4413-time-that-was-not-watched.md) An outage between trials counted towards a fault's 5 s, and the last trial was cut short (also 4414).
+- [4052](4052-a-stall-was-called-a-freeze.md) One short stall made `status` say for good that the line freezes.
+- [4840](4840-connected-while-no-site-answers.md) `status` and `doctor` said that all was well while no site sent a byte (the client's part of 4391).

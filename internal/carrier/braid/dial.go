@@ -63,6 +63,7 @@ type dialing struct {
 	Dialer
 	id       id
 	patience time.Duration // for later strands; set before any is dialled
+	woven    atomic.Bool   // the relay has taken a later strand, so it has room for a trial
 	thawed   atomic.Bool
 	lanes    [up + 1]struct {
 		count   atomic.Int32
@@ -89,7 +90,11 @@ func (dialer Dialer) Dial(ctx context.Context, first []byte) (net.Conn, error) {
 	}
 	go d.carry(conn, 0, false) // It ends with the braid, as try does.
 	var trying sync.Once
-	return d.open(conn, func(int64) { trying.Do(func() { go d.try() }) }), nil
+	return d.open(conn, func(int64) {
+		if d.woven.Load() {
+			trying.Do(func() { go d.try() })
+		}
+	}), nil
 }
 
 func (d *dialing) header(r role, budget uint16) []byte {
@@ -128,6 +133,7 @@ func (d *dialing) addLane(r role) {
 			}
 			conn, err := d.dial(r, budget)
 			opened := time.Now()
+			d.woven.CompareAndSwap(false, err == nil)
 			if err != nil || !d.carry(conn, budget, r == up) {
 				d.fail()
 				return
@@ -151,11 +157,10 @@ func (d *dialing) try() {
 	defer context.AfterFunc(d.ctx, func() { conn.Close() })()
 	deadline := time.Now().Add(dialTimeout)
 	conn.SetReadDeadline(deadline)
-	n, err := io.CopyN(io.Discard, conn, trialBytes+int64(d.trialExtra()))
-	if err == nil {
+	if _, err := io.CopyN(io.Discard, conn, trialBytes+int64(d.trialExtra())); err == nil {
 		d.thawed.Store(true)
 		d.Tried(false)
-	} else if n > 0 && host.Sleep(d.ctx, time.Until(deadline)) { // Any other fault would have ended the braid too.
+	} else if host.Sleep(d.ctx, time.Until(deadline)) { // Any other fault would have ended the braid too.
 		d.Tried(true)
 	}
 }
