@@ -61,7 +61,9 @@ func TestAnIngressSeesWhetherARelaysMachineAcknowledges(t *testing.T) {
 	raw, err := far.(syscall.Conn).SyscallConn()
 	must(err)
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	must(raw.Control(func(fd uintptr) { err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll) }))
+	must(raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
+	}))
 	must(err)
 	_, err = conn.Write([]byte("a ping that is lost"))
 	must(err)
