@@ -47,7 +47,8 @@ type promise struct {
 	schedule   func(*world, *relay) string
 }
 
-const clearCases = "on a good line, clear cases take a few seconds"
+// onlyOnQuickCarriers are promises of time whose terms do not allow for the round trips of tls, or of a relay behind NAT.
+var onlyOnQuickCarriers = []string{"on a good line, clear cases take a few seconds", "no relay holds anyone for a minute", "nobody waits for ever"}
 
 var promises = map[string]promise{
 	"nobody waits for ever":                              {3 * time.Second, (*world).anythingHappens},
@@ -71,7 +72,7 @@ var promises = map[string]promise{
 	"nor does an outage of the servers":                  {time.Second, (*world).serversFail},
 	"a late move is needed, and never lost":              {time.Second, (*world).aMoveIsHeldUp},
 	"whoever has no relay is soon on the lifeline":       {400 * time.Millisecond, (*world).nobodyCanHelp},
-	clearCases: {200 * time.Millisecond, (*world).aClearCase},
+	"on a good line, clear cases take a few seconds":     {200 * time.Millisecond, (*world).aClearCase},
 }
 
 // found are the seeds that have shown a fault. Every run tries them.
@@ -139,7 +140,7 @@ func TestPromisesHoldInRandomWorlds(t *testing.T) {
 				t.Parallel()
 				for _, seed := range batch {
 					story := p.brokenIn(seed, "")
-					if story == "" && name != clearCases && seed%2 == 0 { // The terms of those are for fewer round trips.
+					if story == "" && !slices.Contains(onlyOnQuickCarriers, name) && seed%2 == 0 {
 						story = p.brokenOn([]kinds.Kind{kinds.TLS, kinds.Punched}, seed, "")
 					}
 					if story == "" {
