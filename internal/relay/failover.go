@@ -376,7 +376,7 @@ func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []
 		}
 		portal.awaited = time.Time{}
 	}
-	timestamp := in.clock.Now()
+	timestamp := in.timeForIngress()
 	if portal.ingress.Addr == "" { // That takes three round trips, and the ingress two. A far portal's would not fit in one timeout.
 		applying, cancel := context.WithTimeout(ctx, attachTimeout)
 		d, err := in.apply(applying, portal.enroller, in.Application(in.Link.Operator, token))

@@ -390,6 +390,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4380](4380-a-removed-phone-came-back.md) A removed phone came back, after a full disk or from a backup.
 - [4101](4101-a-listed-name-led-home.md) A listed name led the protected browser to the machine's own ports.
 - [4102](4102-the-browser-left-its-cache.md) Chromium left a dated cache of each window, and under one policy the pages (and 4305).
+- [4100](4100-one-pool-of-connections.md) One phone took every connection; a restart gave away the lifeline's last quarter (4107); keep-alives stopped the other phones (3160).
+- [4376](4376-a-handed-out-link.md) A handed-out file connected unasked, ignored a newer one (4105), and hid its link from `doctor` (4106).
+- [4502](4502-what-the-page-said.md) "You can browse" while nothing loaded, and other untrue or missing words.
+- [2461](2461-tun-opened-in-plain-use.md) `--tun` opened the machine at a shutdown, in a boot script (4381), and for a new interface (4382).
+- [4960](4960-what-is-left-on-the-users-machine.md) Why 2141, 1779, 2460, 4383, 4385 and 4403 are still open.
 
 ## Bugs found from ec0de8b0 on
 
@@ -703,6 +708,16 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3083](3083-a-relay-on-a-full-line.md) A relay on a line of 6 KB/s was now and then replaced: its portal's own handshakes filled the line.
 - [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.
 - [3461](3461-starved-phones-drain-late.md) Starved phones miss their trial's time for a relay (open).
+- [3145](3145-strangers-kept-a-release-from-servers.md) Strangers kept a release from the servers.
+- [4108](4108-a-restart-behind-nat.md) A self-update behind NAT pauses downloads for about 3 s (open), and three other leads.
+- [4389](4389-a-bad-release-stayed.md) A release that panicked or hung kept relays down (with 4390, 4306 and 4357).
+- [4303](4303-the-wait-was-a-files-date.md) The wait before a self-update was read from a date (with 4551).
+- [4156](4156-the-spare-key-was-dropped.md) `deploy/release` dropped the spare key (with 4558).
+- [4154](4154-a-release-filled-the-disk.md) A release filled a server's disk.
+- [4103](4103-update-showed-an-address.md) `update` showed addresses to gateways (with 4375).
+- [4308](4308-a-restart-dropped-settings.md) A restart dropped settings that came through a pipe (with 4158).
+- [4155](4155-published-but-not-offered.md) "Published", of a release that nobody offered (with 4554 and 4153).
+- [4374](4374-a-withheld-release.md) A release that was named and withheld stalled updates (with 4307).
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
 - [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
 - [4412](4412-a-short-fault-at-a-launch.md) A fault of 2 s at a launch cost a voucher, once three people had left the relay.
@@ -721,3 +736,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4413](4413-time-that-was-not-watched.md) An outage between trials counted towards a fault's 5 s, and the last trial was cut short (also 4414).
 - [4052](4052-a-stall-was-called-a-freeze.md) One short stall made `status` say for good that the line freezes.
 - [4840](4840-connected-while-no-site-answers.md) `status` and `doctor` said that all was well while no site sent a byte (the client's part of 4391).
+- [4700](4700-a-mended-clock-moved-the-time.md) A slow clock that was mended by hand put the network's time ahead by its whole error.
+- [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
+- [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
+- [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
