@@ -35,8 +35,9 @@ type Part interface {
 
 // A Choice is what the person has asked for.
 type Choice struct {
-	Link    string // as they pasted it; empty for the saved network
-	OverDNS bool
+	Link string // as they pasted it; empty for the saved network
+	// These are risks that they have accepted, until they disconnect.
+	OverDNS, WithoutTLS bool
 }
 
 // An Origin is what the program knows without a link from the person.
@@ -58,6 +59,7 @@ type Panel struct {
 	Lasting []Part
 
 	pressing sync.Mutex // Buttons take effect in turn.
+	chosen   Choice
 	running  *task
 	inviting *task
 
@@ -82,6 +84,7 @@ type state struct {
 const (
 	connect    = "connect"
 	overDNS    = "over-dns"
+	withoutTLS = "without-tls"
 	disconnect = "disconnect"
 	invite     = "invite"
 	cancel     = "cancel"
@@ -102,7 +105,9 @@ func (p *Panel) Press(form url.Values) {
 	case button == connect && s.client == nil:
 		p.connect(Choice{Link: strings.TrimSpace(form.Get("text"))})
 	case button == overDNS && s.client != nil && s.client.Status().OfferDNS:
-		p.connect(Choice{Link: s.link, OverDNS: true})
+		p.connect(Choice{Link: s.link, OverDNS: true, WithoutTLS: p.chosen.WithoutTLS})
+	case button == withoutTLS && s.client != nil && s.client.Status().OfferWithoutTLS:
+		p.connect(Choice{Link: s.link, OverDNS: p.chosen.OverDNS, WithoutTLS: true})
 	case button == goPublic && s.client == nil:
 		p.connect(Choice{Link: p.origin().PublicLink})
 	case button == disconnect && s.client != nil:
@@ -161,6 +166,7 @@ func (p *Panel) disconnect() {
 
 // connect returns once the client has started or failed.
 func (p *Panel) connect(c Choice) {
+	p.chosen = c
 	p.disconnect()
 	network := ""
 	if link, err := record.ParseUserLink(c.Link); err == nil {

@@ -742,6 +742,10 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4374](4374-a-withheld-release.md) A release that was named and withheld stalled updates (with 4307).
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
 - [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
+- [4412](4412-a-short-fault-at-a-launch.md) A fault of 2 s at a launch cost a voucher, once three people had left the relay.
+- [4051](4051-invite-took-the-users-own-voucher.md) `invite` gave away the voucher that its cut-off user had just solved.
+- [4356](4356-spares-after-a-long-outage.md) Clients passed over, and then deleted, spares that the council would have taken.
+- [4252](4252-no-dial-without-tls.md) Outages, proxies and borders made clients dial their relays without TLS (also 2442 and 4377).
 - [4005](4005-a-restore-forgot-revocations.md) A whole restore forgot revocations, and armings (4004).
 - [4152](4152-a-mark-in-the-reserve.md) A byte-order mark in `reserve` brought a blocked front back.
 - [4250](4250-long-headers-ended-a-shared-connection.md) One visitor's long header ended a connection that others share.
@@ -750,6 +754,10 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4255](4255-late-handshakes-froze-a-client.md) Late handshakes froze a client for good.
 - [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
 - [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
+- [2963](2963-a-starved-client-has-no-evidence.md) Starved clients, and those whose path was only late, paid to leave sound relays (also 4415).
+- [4413](4413-time-that-was-not-watched.md) An outage between trials counted towards a fault's 5 s, and the last trial was cut short (also 4414).
+- [4052](4052-a-stall-was-called-a-freeze.md) One short stall made `status` say for good that the line freezes.
+- [4840](4840-connected-while-no-site-answers.md) `status` and `doctor` said that all was well while no site sent a byte (the client's part of 4391).
 - [4700](4700-a-mended-clock-moved-the-time.md) A slow clock that was mended by hand put the network's time ahead by its whole error.
 - [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
 - [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.

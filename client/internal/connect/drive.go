@@ -27,6 +27,9 @@ import (
 // Client.step, and all that it calls, runs with the lock held; goroutines take it through update.
 type driver struct {
 	lastUsed usedConn
+	freezes  bool // a braid has shown that this network does
+	shortage shortageWatch
+	evidence string // see Status
 	machine  *ask.Machine
 	alarm    *time.Timer // fires at the machine's next deadline
 	due      time.Time   // which is this
@@ -123,8 +126,9 @@ func (c *Client) step(event machine.Event) {
 	now := machine.Now{
 		Time: time.Now(), Date: c.clock.Now(), Clock: c.clock.Span(), Due: c.due, Line: c.servers.Line().Read(),
 		Voucher: spare != nil, Offered: c.offered() != nil, Private: c.wallet.Private, Lifeline: c.hasLifeline(), OtherLifelines: c.otherLifelines(),
-		Proxied: c.cfg.Proxied,
+		Proxied: c.cfg.Proxied, WithoutTLS: c.cfg.WithoutTLS,
 	}
+	now.Starved, now.Dropping = c.shortage.read()
 	actions, next := c.machine.Step(now, event)
 	c.view, c.due = c.machine.View(), next
 	c.lastView.Store(new(c.view))
@@ -133,6 +137,7 @@ func (c *Client) step(event machine.Event) {
 		c.do(action, spare)
 	}
 	c.alarm.Reset(time.Until(next))
+	c.shortage.watch(c.cfg.Host, c.wallet.Identity != nil && !c.view.Sound && !c.view.Dormant)
 	c.needsMoreEffort = c.needsMoreEffort && !c.view.Sound
 	if c.view.Sound {
 		c.refusedSince = time.Time{}
@@ -159,7 +164,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		if present, _ := c.tunnel.Portal(); had && present != left {
 			c.servers.PortalChanged()
 		}
-		c.dialled, c.used = nil, time.Now()
+		c.dialled, c.used, c.sites = nil, time.Now(), nil
 	case machine.Test:
 		c.start(a.ID, c.test)
 	case machine.Compare:
@@ -195,6 +200,10 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Relay: a.Relay, Reason: a.Reason}
 		req.Tickets = c.ticketsFor(spare)
+		if a.Evidence != "" {
+			c.evidence = a.Evidence + " " + c.shortage.String()
+			req.Evidence = c.evidence
+		}
 		c.offer(req)
 		c.start(a.ID, func(ctx context.Context) {
 			req.Avoid = a.Log.Wish(a.From, c.describeLine(ctx), c.clock.Now())
@@ -326,7 +335,7 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	route.Seen, route.Plain = relay.Seen, guess.plain
 	if guess.braided {
 		route.Allowance = guess.allowance
-		route.Thawed = func() { c.update(func() { c.rememberFreezing(false) }) }
+		route.Tried = func(freezes bool) { c.update(func() { c.braidTried(freezes) }) }
 	}
 	// Time since the wallet was loaded has certainly passed since then too, so this comes
 	// in the end to a relay that has restarted, however wrong the device's clock.

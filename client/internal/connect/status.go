@@ -20,6 +20,8 @@ type Status struct {
 	// Dormant goes with the phase Connected. Nothing has used the tunnel for a while, so the
 	// client has closed it and sends nothing. It reconnects when the tunnel is next wanted.
 	Dormant bool `json:"dormant,omitempty"`
+	// SitesSilent goes with the phase Connected. The portal answers, but hardly any site that was lately dialled has sent a byte.
+	SitesSilent bool `json:"sites_silent,omitempty"`
 	// Lifeline says that the tunnel runs through a lifeline, which is slow, until the client has
 	// a relay again. The phase and its reason say why it has none, and are never Connected.
 	Lifeline   bool   `json:"lifeline,omitempty"`
@@ -34,12 +36,18 @@ type Status struct {
 	// OfferDNS says that every front has failed, and that requests could go as DNS queries if the user agreed. With OverDNS they do.
 	OfferDNS bool `json:"offer_dns,omitempty"`
 	OverDNS  bool `json:"over_dns,omitempty"`
+	// OfferWithoutTLS says that TLS to the relay has long got nowhere, and that it could be dialled without if the user agreed. With WithoutTLS it is.
+	OfferWithoutTLS bool `json:"offer_without_tls,omitempty"`
+	WithoutTLS      bool `json:"without_tls,omitempty"`
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
 	PuzzleNext  time.Duration `json:"puzzle_next_ns,omitempty"` // what a move without a spare would wait; 0 until this machine has been timed
 	PuzzleToday time.Duration `json:"puzzle_today_ns"`          // spent on puzzles, to the minute
 	PuzzleCap   time.Duration `json:"puzzle_cap_ns"`            // the most that may be in a day
+
+	// Evidence is what the last decision to pay for a move rested on, in this run. It is for reports of bugs, and its form may change.
+	Evidence string `json:"evidence,omitempty"`
 
 	Spares     int                `json:"spare_vouchers"`
 	ClockError time.Duration      `json:"clock_error_ns,omitempty"`   // how far ahead this machine is, if over a minute
@@ -70,7 +78,7 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Line = len(c.wallet.Spares), c.status.SaveError, c.view.Line
-	if c.wallet.Frozen && s.Line == "" {
+	if c.freezes && s.Line == "" {
 		s.Line = machine.LineFrozen
 	}
 	for _, spare := range c.wallet.Spares {
@@ -91,6 +99,8 @@ func (c *Client) currentStatus() Status {
 		}
 	}
 	s.Lifeline, s.NoLifeline, s.PuzzleNext = c.view.Lifeline, c.view.NoLifeline, c.puzzleTime()
+	s.SitesSilent = s.Phase == machine.Connected && !s.Dormant && c.sites.silent()
+	s.OfferWithoutTLS, s.WithoutTLS = c.view.OfferPlain, c.view.Plain
 	if s.Lifeline {
 		s.LifelineMB, s.LifelineSilent = c.lifelineMB, c.view.LifelineSilent
 	}
@@ -104,7 +114,7 @@ func (c *Client) currentStatus() Status {
 	if c.ctx.Err() != nil { // It is closed. Only what it has is still true, and not what it was doing.
 		s = Status{Phase: machine.Idle, PuzzleToday: s.PuzzleToday, PuzzleCap: s.PuzzleCap, Spares: s.Spares, SaveError: s.SaveError, Link: s.Link, Line: s.Line}
 	}
-	s.Invitation, s.Private = c.status.Invitation, c.wallet.Private
+	s.Invitation, s.Private, s.Evidence = c.status.Invitation, c.wallet.Private, c.evidence
 	s.TooOld = c.servers != nil && c.servers.Network().TooOld()
 	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
 		s.ClockError = skew.Round(time.Minute)

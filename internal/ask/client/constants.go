@@ -28,6 +28,8 @@ const (
 const (
 	// controlEvery is the longest from one control to the next while a steady line is needed, if that has been answered.
 	controlEvery = 500 * time.Millisecond
+	// unwatched is the longest between two answers in which the line is taken to have worked, while controls are few. The last two trials are that far apart.
+	unwatched = factLead - timing.Beat
 	// slowestControl is the longest that the usual round trip may be on a steady line. A queue that deep loses dials.
 	slowestControl = 4 * time.Second
 	// fastestControl is the least that the usual round trip is taken to be.
@@ -50,8 +52,6 @@ const (
 	firstDials = 4
 	// Over UDP the third dial is the first to suit a line that drops bursts, and its answer may take seconds.
 	firstDialsOverUDP = 3
-	// plainAfter is how long a client that has no verdict bears with TLS to an address that answers. A line that stops TLS may stop its gateways too.
-	plainAfter = 2 * timing.Settle
 	// councilWait is how long the council may take over a question, beyond the round trip, before the replicas are asked as well.
 	councilWait = 2 * time.Second
 )

@@ -23,12 +23,15 @@ type Now struct {
 	Clock timebound.Span // what is certain of that
 	Due   time.Time      // the next that the last step returned, or zero
 	Line  line.Reading
+	// Since the last step the process has been short of processors, or its machine has dropped packets for lack of room.
+	Starved, Dropping bool
 
 	Voucher        bool // the wallet has a valid one
 	Offered        bool // one has been sent in a move, and may have been spent
 	Private        bool // the home is a private relay's, of which the council knows nothing
 	Lifeline       bool // there is one that the client may use
 	OtherLifelines int  // how many more there are
+	WithoutTLS     bool // the person has agreed to dials by a relay's plain way
 	Proxied        bool // dials go through a proxy, which may say "connected" while the line is down
 }
 

@@ -24,6 +24,10 @@ const (
 	TurnedAway            // the relay or its portal had no room
 )
 
+func (h How) String() string {
+	return [...]string{"silent", "unproven", "unusable", "unsent", "swallowed", "empty", "cut", "refused"}[h]
+}
+
 // Stalled reports whether a connection failed, and not a dial.
 func (h How) Stalled() bool { return h == Empty || h == Cut }
 
@@ -50,10 +54,7 @@ type history struct {
 	froze   bool // one fell silent, and was not closed, while the relay was frozen
 	empties int  // those that were Empty, since one delivered something
 
-	plainSince               time.Time     // when it was first dialled the plain way, if it has been
-	answeringSince, answered time.Time     // see Machine.Answering
-	answeredIn               time.Duration // how long the last of those took
-	lossy                    bool          // those times have shown a loss
+	plainSince time.Time // when it was first dialled the plain way, if it has been
 
 	restUntil time.Time         // it is not dialled before this
 	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
@@ -103,10 +104,9 @@ type Record struct {
 	Unanswered time.Time     // since when no dial has had any answer, whether or not it is suspect
 	Introduced time.Time     // when a relay behind NAT first opened a hole for one; zero if it has not
 	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
-	Lag        time.Duration // how much later than its receipts the datagrams of a relay behind NAT have come
+	Lag        time.Duration // how late its first answer came, or behind NAT how much later than its receipts its datagrams have
 	Saved      saved.Relay
 	Connected  bool // its last connection is still open
-	Unmet      bool // it was in the wallet at launch, and has answered no dial since
 	OverUDP    bool
 	Punched    bool // it is behind NAT
 	Frozen     bool
@@ -121,7 +121,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	}
 	attempts := append(make([]Attempt, 0, len(r.failed)+len(r.open)), r.failed...)
 	rec := Record{Attempts: attempts, Saved: r.Relay, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
-	rec.Unmet, rec.Punched, rec.Introduced, rec.Lag = r.unmet, r.punched(), r.introduced, r.lag
+	rec.Punched, rec.Introduced, rec.Lag = r.punched(), r.introduced, r.lag
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
