@@ -2,7 +2,6 @@ package council
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -107,7 +106,7 @@ func TestAQuestionBringsADeadRelaysSuccessorAtOnce(t *testing.T) {
 	})
 }
 
-// The relay may only be restarting, and so may the whole reserve.
+// The relay may only be restarting, and so may all the others.
 func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
@@ -117,7 +116,7 @@ func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
 		w.keepReporting(portal)
 		var reserve []control.Event
 		for i := range 40 {
-			if key := keyOf("relay", i); !slices.Contains(slices.Collect(maps.Values(g.Relays)), key) {
+			if key := keyOf("relay", i); key != relay {
 				reserve = append(reserve, control.Event{Change: control.Gone, Relay: key})
 			}
 		}

@@ -131,7 +131,7 @@ func (w *world) losesItsShards(cut func(*testRelay, []*process)) *testRelay {
 		cfg := node.Config{Dir: w.newNodeDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(addr)), Listen: addr}
 		w.process(ipOf(addr), func(ctx context.Context) error { return node.Run(ctx, cfg) }).start()
 	}
-	w.await("a registration in the larger network", 2*epoch, r.saved(grown, false))
+	w.await("a registration in the larger network", 2*p.Epoch, r.saved(grown, false))
 	for e := uint32(grown + 1); e < grown+4; e++ {
 		time.Sleep(time.Until(p.Start(e).Add(-lease)))
 		var lost []*process

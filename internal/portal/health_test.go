@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -136,7 +137,7 @@ func TestAGatewayThatIsCutOffIsUnhealthy(t *testing.T) {
 
 // Bug 4372. It has no sibling to send the relay to.
 func TestAPortalThatMissesAWholeShardIsUnhealthy(t *testing.T) {
-	inWorldOf(t, 1, func(w *world) {
+	inWorldWith(t, 1, 100*time.Second, func(w *world) {
 		portal := w.portals[0]
 		portal.crash()
 		portal.Metrics = metrics.New()
@@ -147,13 +148,14 @@ func TestAPortalThatMissesAWholeShardIsUnhealthy(t *testing.T) {
 			return page.Body.String()
 		}
 		time.Sleep(3 * time.Second)
-		var before []*process
-		w.losesItsShards(func(_ *testRelay, lost []*process) { // An epoch here is shorter than the minute.
-			w.cutOff(slices.Concat(before, lost), portal)
-			before = lost
+		var once sync.Once
+		w.losesItsShards(func(_ *testRelay, lost []*process) {
+			once.Do(func() {
+				w.cutOff(lost, portal)
+				w.await("the alarm", lease+95*time.Second, func() bool { return strings.Contains(health(), "no node of one shard") })
+				w.setCut(nil)
+				w.await("its recovery", 30*time.Second, func() bool { return !strings.Contains(health(), "nodes: ") })
+			})
 		})
-		w.await("the alarm", epoch, func() bool { return strings.Contains(health(), "no node of one shard") })
-		w.setCut(nil)
-		w.await("its recovery", 30*time.Second, func() bool { return !strings.Contains(health(), "nodes: ") })
 	})
 }

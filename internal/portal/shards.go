@@ -90,7 +90,7 @@ func (p *portal) unansweredShards(lost []uplink.Shard) map[uplink.Shard][]*relay
 	defer p.mu.Unlock()
 	suspects, cutOff := map[uplink.Shard][]*relay{}, p.reach.cutOff(time.Now())
 	for _, shard := range lost { // It is checked until it answers, though its relays may have left.
-		if !cutOff && shard.Epoch >= p.conditions.present {
+		if shard.Epoch >= p.conditions.present {
 			suspects[shard] = nil
 		}
 	}

@@ -22,6 +22,7 @@ func TestAVerdictOutlastsAWaitForTheDiskButNotAPause(t *testing.T) {
 			}
 			p.liveness.Step(host.Steady(), liveness.Listed{Relay: r.key, Here: true, Seated: true})
 			for began := time.Now(); p.liveness.State(r.key) != liveness.Gone && time.Since(began) < time.Hour; {
+				p.liveness.Step(host.Steady(), liveness.Asked{Relay: r.key})
 				for _, a := range tick() {
 					if q, ok := a.(liveness.Question); ok && q.Kind == liveness.PingCouncil {
 						p.liveness.Step(host.Steady(), liveness.Answer{Question: q, Outcome: liveness.Passed})

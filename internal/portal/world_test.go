@@ -97,7 +97,10 @@ var runApart func(*testing.T)
 func inWorld(t *testing.T, test func(*world)) { inWorldOf(t, 2, test) }
 
 // inWorldOf is inWorld with one portal or two.
-func inWorldOf(t *testing.T, portals int, test func(*world)) {
+func inWorldOf(t *testing.T, portals int, test func(*world)) { inWorldWith(t, portals, epoch, test) }
+
+// inWorldWith is inWorldOf, with epochs of some length.
+func inWorldWith(t *testing.T, portals int, epoch time.Duration, test func(*world)) {
 	tier.Slow(t)
 	t.Parallel()
 	if runApart != nil {

@@ -213,6 +213,7 @@ func TestARelayThatEverybodyLeftIsDrawnLast(t *testing.T) {
 		t.Fatalf("it is %v", n.state(left.Key))
 	}
 	_, other := n.redeem(Key{})
+	n.barSharing()
 	for {
 		secret := n.tally[InReserve]
 		r := n.successor(n.homes.get(other))

@@ -206,3 +206,10 @@ func TestARelayBehindNATThatIsSoonBackKeepsItsPlaceInTheReserve(t *testing.T) {
 		}
 	}
 }
+
+// barSharing has someone leave every relay in service, so that none is shared.
+func (n *network) barSharing() {
+	for _, r := range n.relays.values {
+		r.maybeBlocked = r.maybeBlocked || r.state == Serving
+	}
+}

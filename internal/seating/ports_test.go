@@ -86,6 +86,7 @@ func TestAHomeThatNeedsAPortAwaitsNoReserveBehindNAT(t *testing.T) {
 			n.must(n.Gone(r.Key, r.Portal, false))
 		}
 	}
+	n.barSharing()
 	n.tick(time.Second, silent)
 	n.Refill(n.homeOf(who))
 	n.tick(2*timing.RestartWait, silent)

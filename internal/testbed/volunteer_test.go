@@ -1,6 +1,7 @@
 package testbed_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,11 +14,12 @@ import (
 
 func TestABlockedVolunteerIsToldSo(t *testing.T) {
 	t.Parallel()
-	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
-		p := w.People[0]
-		blocked := p.Relay()
+	testbed.Run(t, smallHomes, func(w *testbed.World) {
+		blocked, people := smallHome(w)
 		w.Block(blocked)
-		p.AwaitRelay(2 * time.Minute)
+		for _, p := range people {
+			p.AwaitRelay(2 * time.Minute)
+		}
 		isTold := func(r *testbed.Server) bool { return strings.Contains(r.Health(), "new public address") }
 		w.Await("its volunteer is told", time.Minute, func() bool { return isTold(blocked) })
 		blocked.Restart()
@@ -30,33 +32,39 @@ func TestABlockedVolunteerIsToldSo(t *testing.T) {
 	})
 }
 
-// One person is a quarter of a small home, whether they are hostile or only their own line is at fault.
-func TestAVolunteerKeepsAnAddressThatOthersStillUse(t *testing.T) {
+var smallHomes = testbed.Plan{People: 8, Relays: 6}
+
+// smallHome returns a relay that has two to four people.
+func smallHome(w *testbed.World) (*testbed.Server, []*testbed.Person) {
+	for _, p := range w.People {
+		people := slices.DeleteFunc(slices.Clone(w.People), func(other *testbed.Person) bool { return other.Relay() != p.Relay() })
+		if len(people) >= 2 && len(people) <= 4 {
+			return p.Relay(), people
+		}
+	}
+	w.T.Fatal("no home is of that size")
+	return nil, nil
+}
+
+// Bug 4371. One person is a quarter of a small home, whether they are hostile or only their own line is at fault.
+func TestAVolunteerKeepsAnAddressThatOnePersonHasLeft(t *testing.T) {
 	t.Parallel()
-	testbed.Run(t, testbed.Plan{People: 8, Relays: 6}, func(w *testbed.World) {
-		users := map[*testbed.Server][]*testbed.Person{}
-		for _, p := range w.People {
-			users[p.Relay()] = append(users[p.Relay()], p)
+	testbed.Run(t, smallHomes, func(w *testbed.World) {
+		r, people := smallHome(w)
+		w.Between(people[0], r, memnet.Fault{Drop: true})
+		people[0].AwaitRelay(2 * time.Minute)
+		for range 18 {
+			if time.Sleep(10 * time.Second); people[1].Relay() != r || r.Health() != "ok" {
+				w.T.Fatalf("%v uses %v, and %v says %q", people[1], people[1].Relay(), r, r.Health())
+			}
 		}
-		for r, people := range users {
-			if len(people) < 2 || len(people) > 4 {
-				continue
-			}
-			w.Between(people[0], r, memnet.Fault{Drop: true})
-			people[0].AwaitRelay(2 * time.Minute)
-			for range 18 {
-				if time.Sleep(10 * time.Second); people[1].Relay() != r || r.Health() != "ok" {
-					w.T.Fatalf("%v uses %v, and %v says %q", people[1], people[1].Relay(), r, r.Health())
-				}
-			}
-			for _, p := range people[1:] {
-				p.Close()
-			}
-			r.Restart()
-			w.Await("with nobody left, its volunteer is told", 2*time.Minute, func() bool { return strings.Contains(r.Health(), "new public address") })
-			return
+		for _, p := range people[1:] {
+			p.Close()
 		}
-		w.T.Fatal("no home is of that size:", users)
+		r.Restart()
+		if time.Sleep(time.Minute); r.Health() != "ok" {
+			w.T.Error("the others are only offline, and it says", r.Health())
+		}
 	})
 }
 

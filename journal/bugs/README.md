@@ -701,3 +701,15 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4051](4051-invite-took-the-users-own-voucher.md) `invite` gave away the voucher that its cut-off user had just solved.
 - [4356](4356-spares-after-a-long-outage.md) Clients passed over, and then deleted, spares that the council would have taken.
 - [4252](4252-no-dial-without-tls.md) Outages, proxies and borders made clients dial their relays without TLS (also 2442 and 4377).
+- [4050](4050-a-look-that-was-lost.md) A successor, and a move in a lane without credit, gave people the look that they had paid to leave (also 4650).
+- [4359](4359-starved-relays-were-replaced.md) Running relays on starved machines were replaced (also 4200, 4361 and 4366).
+- [4391](4391-an-exit-that-carries-nothing.md) An exit that connected and carried nothing said `ok`, and kept its people.
+- [4360](4360-a-far-sibling.md) A relay behind NAT could not reach a sibling that was over 0.8 s away (also 4417).
+- [4416](4416-outages-far-apart.md) Outages that were far apart added up, and replaced a sound relay.
+- [4371](4371-one-leaver.md) One person who left made a sound relay say `blocked`.
+- [4202](4202-no-portal-for-minutes.md) An attached relay went on saying that it could reach no portal.
+- [4372](4372-a-missed-shard.md) A portal that missed a whole shard said `ok`.
+- [4553](4553-notices-at-a-stop.md) A portal's clean stop dropped its newest notices.
+- [4557](4557-refusals-on-windows.md) On Windows no refusal was recognised.
+- [4762](4762-no-reserve.md) With no reserve, a dead relay's people paid for a relay that could have succeeded it.
+- [4763](4763-a-dead-reserve-behind-nat.md) Dead relays behind NAT stayed in the reserve, and used up a home's budget.
