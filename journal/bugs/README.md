@@ -713,3 +713,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4557](4557-refusals-on-windows.md) On Windows no refusal was recognised.
 - [4762](4762-no-reserve.md) With no reserve, a dead relay's people paid for a relay that could have succeeded it.
 - [4763](4763-a-dead-reserve-behind-nat.md) Dead relays behind NAT stayed in the reserve, and used up a home's budget.
+- [4005](4005-a-restore-forgot-revocations.md) A whole restore forgot revocations, and armings (4004).
+- [4152](4152-a-mark-in-the-reserve.md) A byte-order mark in `reserve` brought a blocked front back.
+- [4250](4250-long-headers-ended-a-shared-connection.md) One visitor's long header ended a connection that others share.
+- [4251](4251-a-missing-part-counted-as-overload.md) A missing part counted as overload, which stopped updates.
+- [4254](4254-the-tunnel-knew-only-the-rosters-front.md) After a change of fronts, connected clients showed the gateway their addresses.
+- [4255](4255-late-handshakes-froze-a-client.md) Late handshakes froze a client for good.
+- [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
+- [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
