@@ -1,6 +1,6 @@
 # 4359: running relays on starved machines were replaced (also 4200, 4361 and 4366)
 
-**Found** as 397 violations of P5 in [the whole country](../3341-the-whole-country-again.md). A model that starved real relays beside busy loops then lost 8 of 10, each unheard for 5 to 33 s.
+**Found** as 397 violations of P5 in [the whole country](../3341-the-country-again.md). A model that starved real relays beside busy loops then lost 8 of 10, each unheard for 5 to 33 s.
 
 **Cause.** Silence was evidence whoever was failing to run. A relay's word that it was short of processors delayed every verdict but that on silence, and was the same message as "full". It came from one timer a second that had to be 0.5 s late, which missed short stalls and regular ones (4200). A portal noticed only ticks that were 0.25 s late, and then merely asked for six rounds in place of four.
 
