@@ -733,3 +733,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4413](4413-time-that-was-not-watched.md) An outage between trials counted towards a fault's 5 s, and the last trial was cut short (also 4414).
 - [4052](4052-a-stall-was-called-a-freeze.md) One short stall made `status` say for good that the line freezes.
 - [4840](4840-connected-while-no-site-answers.md) `status` and `doctor` said that all was well while no site sent a byte (the client's part of 4391).
+- [4700](4700-a-mended-clock-moved-the-time.md) A slow clock that was mended by hand put the network's time ahead by its whole error.
+- [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
+- [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
+- [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
