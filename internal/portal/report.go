@@ -80,6 +80,6 @@ func (p *portal) isStalled() bool {
 }
 
 func (p *portal) broadcast(ctx context.Context, q *control.Report) {
-	q.Strained = p.isStrained()
+	q.Strained, q.Unsaving = p.isStrained(), p.disk.Check() != nil
 	p.members.Broadcast(ctx, q, p.isStalled)
 }

@@ -49,7 +49,7 @@ const (
 	strainedPortal                 // its portal is short of processors
 	overfull                       // it has all that it should take even in a crowd
 	avoided                        // the client would rather have another carrier
-	silentPortal                   // its portal is silent
+	silentPortal                   // its portal is silent, or cannot save
 	maybeBlocked                   // someone has paid to leave its relay
 	impossible                     // the client is leaving that relay or cannot reach it, or the volunteer's cap is reached
 )
@@ -73,13 +73,14 @@ type fitter struct {
 	warm     int64        // a relay that was seated later is cold
 	silent   map[Key]bool // nil if no portal is
 	strained map[Key]bool
+	unsaving map[Key]bool
 
 	perHome int // for sizeOf
 	sizes   carrierTally
 }
 
 func (s *State) fitterFor(w wish) *fitter {
-	t := &fitter{wish: w, fair: s.fairLoad(), warm: s.now - s.set.Warmup.Milliseconds(), strained: s.strained}
+	t := &fitter{wish: w, fair: s.fairLoad(), warm: s.now - s.set.Warmup.Milliseconds(), strained: s.strained, unsaving: s.unsaving}
 	for _, is := range s.silent {
 		if is {
 			t.silent = s.silent
@@ -104,7 +105,7 @@ func (t *fitter) fit(h *home, size int) (f fit) {
 	add(strainedPortal, t.strained[r.Portal])
 	add(overfull, h.joined >= size+min(size, t.fair))
 	add(avoided, !t.carriers.has(r))
-	add(silentPortal, t.silent != nil && t.silent[r.Portal])
+	add(silentPortal, t.silent != nil && t.silent[r.Portal] || t.unsaving[r.Portal])
 	add(maybeBlocked, r.maybeBlocked)
 	add(impossible, slices.Contains(t.leaving, r) || !t.reach.has(r) || r.MaxUsers != 0 && !r.carries(r.load()+1))
 	return f

@@ -21,7 +21,7 @@ func (s *State) withoutLostLooks(w wish) wish {
 	rest := w.reach &^ w.lost
 	isRefuge := func(r *relay) bool {
 		open := r.state < MaybeBlocked || r.state == Serving && !r.maybeBlocked && len(r.homes) < maxShared
-		return rest.has(r) && open && !s.longSilent(r.Portal) && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
+		return rest.has(r) && open && !s.longSilent(r.Portal) && !s.unsaving[r.Portal] && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
 	}
 	if s.rules >= Revision5Rules && rest != w.reach && (slices.ContainsFunc(s.sample(), isRefuge) || s.reserveHas(isRefuge)) {
 		w.reach, w.narrowed = rest, true

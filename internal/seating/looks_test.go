@@ -213,3 +213,16 @@ func (n *network) barSharing() {
 		r.maybeBlocked = r.maybeBlocked || r.state == Serving
 	}
 }
+
+// Bug 4701.
+func TestNoRelayIsSeatedAtAPortalThatCannotSave(t *testing.T) {
+	n := found(t, 400, 8000)
+	n.pass(time.Minute)
+	n.SetUnsaving(map[Key]bool{portals[0]: true})
+	for _, home := range n.oldestHomes(20) {
+		n.kill(home)
+		if r, ok := n.relayOf(home); !ok || r.Portal == portals[0] || n.move(Key{}).Portal == portals[0] {
+			t.Fatal("a successor or a newcomer's relay is missing, or is one that cannot register")
+		}
+	}
+}

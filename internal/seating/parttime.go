@@ -17,7 +17,7 @@ func (s *State) partTimer(h *home, last *relay) *relay {
 	}
 	ready := s.now + (s.set.Probation - s.set.Probation/12).Milliseconds() // It must have been up for half an hour.
 	r := s.drawFrom(&last.operator.pools[OnProbation], func(r *relay) bool {
-		return r.PartTime && r.Carrier == last.Carrier && r.provenAt <= ready && r.carries(h.users) && !s.silent[r.Portal] && s.hasTurn(r)
+		return r.PartTime && r.Carrier == last.Carrier && r.provenAt <= ready && r.carries(h.users) && s.seats(r) && s.hasTurn(r)
 	}, last)
 	if r != nil {
 		r.shift = true

@@ -184,6 +184,13 @@ func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 // as good, and their open homes come after those that are merely full, but stay open. The set is not part of a snapshot.
 func (s *State) SetStrained(portals map[Key]bool) { s.strained = portals }
 
+// SetUnsaving says which portals cannot save, and so can let no relay register in a new seat. Their relays are neither drawn
+// nor shared, and their open homes come with those of silent portals. The set is not part of a snapshot.
+func (s *State) SetUnsaving(portals map[Key]bool) { s.unsaving = portals }
+
+// seats reports whether r's portal could put it in service in one more home.
+func (s *State) seats(r *relay) bool { return !s.silent[r.Portal] && !s.unsaving[r.Portal] }
+
 // Heard records that a portal is alive, as any report from it does. A portal
 // that has nothing to report must still be heard in every epoch: after
 // Settings.Orphan epochs of silence its relays count as gone until it speaks.

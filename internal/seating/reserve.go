@@ -102,7 +102,7 @@ func (s *State) drawAny(users int, near *relay, on carriers, worst RelayState) *
 	if s.AllSilent() { // everyone is then asking, and each search would be in vain
 		return nil
 	}
-	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && !s.silent[r.Portal] }
+	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && s.seats(r) }
 	for from := range worst + 1 {
 		if s.byCarrier[from].on(on) == 0 {
 			continue

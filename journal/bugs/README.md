@@ -737,3 +737,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
 - [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
 - [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
+- [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.

@@ -89,6 +89,7 @@ func (f *Feed) Watch(portal, relay record.Key, need time.Time) *fact.Signed {
 // portalInfo is what this member knows of a portal besides the state. It is kept only in memory.
 type portalInfo struct {
 	heard     atomic.Pointer[time.Time]    // when it last reported
+	unsaving  atomic.Bool                  // as it said then
 	strained  atomic.Bool                  // as it said then
 	asked     member.Outbox[control.Asked] // relays that it will be asked to watch, in the answer to its Poll
 	sought    member.Outbox[record.Key]    // and to search for

@@ -29,6 +29,7 @@ func (f *Feed) TakeReport(req *message.RawRequest) message.Reply {
 		f.portal(portal.Key).heard.Store(new(time.Now()))
 	}
 	f.portal(portal.Key).strained.Store(q.Strained)
+	f.portal(portal.Key).unsaving.Store(q.Unsaving)
 	f.relays.KeepFacts(portal.Key, q.Facts)
 	if q.Events != nil {
 		if err := f.Ledger.SubmitFor(portal.Key.String(), wire.Marshal(&state.Entry{PortalEvents: q.Events})); err != nil {
@@ -46,13 +47,15 @@ func (f *Feed) TakeReport(req *message.RawRequest) message.Reply {
 }
 
 // Silent lists those from which this member has had no Report lately. A member
-// that has only just started adds none to those that it last reported as silent. Any other that is strained has its mark there.
+// that has only just started adds none to those that it last reported as silent. Any other that cannot save, or is strained, has its mark there.
 func (f *Feed) Silent(s *state.State, id uint16) (silent state.Portals) {
 	starting := time.Since(f.Started) < firstReport
 	for _, p := range s.Network().Roster().Portals {
 		switch info := f.portal(p.Key); {
 		case info.silent() && (!starting || slices.Contains(s.SilentTo(id), p.Key)):
 			silent = append(silent, p.Key)
+		case info.unsaving.Load() && s.Follows(seating.Revision5Rules):
+			silent = append(silent, state.UnsavingMark(p.Key))
 		case info.strained.Load() && s.Follows(seating.Revision4Rules):
 			silent = append(silent, state.StrainMark(p.Key))
 		}

@@ -82,11 +82,48 @@ func (s *State) strainedPortals() map[seating.Key]bool {
 	return avoided
 }
 
-// hearPortals tells seating which portals are up. One that stays silent loses its relays.
-func (s *State) hearPortals() {
+// UnsavingMark is as StrainMark, for a portal that says that it cannot save.
+func UnsavingMark(portal record.Key) record.Key {
+	return record.Key(record.Sum("a portal that cannot save", portal[:]))
+}
+
+// unsavingPortals returns those that have told a majority of members so, unless no other portal is heard.
+func (s *State) unsavingPortals(silent map[seating.Key]bool) map[seating.Key]bool {
+	if !s.Follows(seating.Revision5Rules) {
+		return nil
+	}
+	roster, unsaving, others := s.network.Roster(), map[seating.Key]bool{}, false
+	for _, p := range roster.Portals {
+		mark, marked := UnsavingMark(p.Key), 0
+		for _, m := range roster.Members {
+			if slices.Contains(s.SilentTo(m.ID), mark) {
+				marked++
+			}
+		}
+		if marked >= roster.Majority() {
+			unsaving[p.Key] = true
+		} else if !silent[p.Key] {
+			others = true
+		}
+	}
+	if !others {
+		return nil
+	}
+	return unsaving
+}
+
+// gradePortals tells seating what the members say of the portals, and returns those that are silent.
+func (s *State) gradePortals() map[seating.Key]bool {
 	silent := s.silentPortals()
 	s.seating.SetSilent(silent)
 	s.seating.SetStrained(s.strainedPortals())
+	s.seating.SetUnsaving(s.unsavingPortals(silent))
+	return silent
+}
+
+// hearPortals tells seating which portals are up. One that stays silent loses its relays.
+func (s *State) hearPortals() {
+	silent := s.gradePortals()
 	operators, removed := map[record.Key]bool{}, map[record.Key]record.Portal{}
 	for _, r := range s.network.Rosters(0) {
 		for _, p := range r.Portals {

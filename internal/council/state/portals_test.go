@@ -150,3 +150,19 @@ func TestAPortalIsToldOfItsOwnRelaysAndOfThoseThatLeaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortalThatCannotSaveIsPassedOverOnlyIfAnotherCan(t *testing.T) {
+	x, portal, other := tableOfOperators(t, 0, 1), keyOf("portal", 0), keyOf("portal", 1)
+	count := func() int { return len(x.unsavingPortals(x.silentPortals())) }
+	if x.say(listing(UnsavingMark(portal)), 1, 2); count() != 0 {
+		t.Error("half of the members decided it")
+	}
+	if x.say(listing(UnsavingMark(portal)), 3); count() != 1 {
+		t.Error("a majority did not")
+	}
+	for _, mark := range []record.Key{UnsavingMark(other), other} {
+		if x.say(listing(UnsavingMark(portal), mark), 1, 2, 3); count() != 0 {
+			t.Error("it is passed over though no other portal would do")
+		}
+	}
+}

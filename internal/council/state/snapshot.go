@@ -83,8 +83,7 @@ func Load(known *record.Network, data []byte) (*State, error) {
 	}
 	s.beginLog()
 	s.countPrefixes()
-	s.seating.SetSilent(s.silentPortals())
-	s.seating.SetStrained(s.strainedPortals())
+	s.gradePortals()
 	return s, nil
 }
 

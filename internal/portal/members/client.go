@@ -136,7 +136,7 @@ func (c *Client) Broadcast(ctx context.Context, q *control.Report, stalled func(
 				if len(q.Registrations) == 0 || wait > lastResend || !host.Sleep(ctx, wait) {
 					return
 				}
-				q = &control.Report{Stalled: stalled(), Strained: q.Strained, Registrations: q.Registrations}
+				q = &control.Report{Stalled: stalled(), Strained: q.Strained, Unsaving: q.Unsaving, Registrations: q.Registrations}
 			}
 		})
 	}

@@ -210,6 +210,8 @@ type Report struct {
 	Facts []fact.Signed
 	// Strained says that the portal is short of processors, so that other portals' relays should come first.
 	Strained bool
+	// Unsaving says that its disk fails, so that none of its relays could register in a new seat.
+	Unsaving bool
 }
 
 // MayAvoid reports whether people may be sent away from those of one operator's portals that are strained. If over a third are,
@@ -225,6 +227,9 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.List(c, &r.Facts, MaxFacts)
 	if c.More() {
 		c.Bool(&r.Strained)
+	}
+	if c.More() {
+		c.Bool(&r.Unsaving)
 	}
 }
 
