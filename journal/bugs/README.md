@@ -746,6 +746,18 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4051](4051-invite-took-the-users-own-voucher.md) `invite` gave away the voucher that its cut-off user had just solved.
 - [4356](4356-spares-after-a-long-outage.md) Clients passed over, and then deleted, spares that the council would have taken.
 - [4252](4252-no-dial-without-tls.md) Outages, proxies and borders made clients dial their relays without TLS (also 2442 and 4377).
+- [4050](4050-a-look-that-was-lost.md) A successor, and a move in a lane without credit, gave people the look that they had paid to leave (also 4650).
+- [4359](4359-starved-relays-were-replaced.md) Running relays on starved machines were replaced (also 4200, 4361 and 4366).
+- [4391](4391-an-exit-that-carries-nothing.md) An exit that connected and carried nothing said `ok`, and kept its people.
+- [4360](4360-a-far-sibling.md) A relay behind NAT could not reach a sibling that was over 0.8 s away (also 4417).
+- [4416](4416-outages-far-apart.md) Outages that were far apart added up, and replaced a sound relay.
+- [4371](4371-one-leaver.md) One person who left made a sound relay say `blocked`.
+- [4202](4202-no-portal-for-minutes.md) An attached relay went on saying that it could reach no portal.
+- [4372](4372-a-missed-shard.md) A portal that missed a whole shard said `ok`.
+- [4553](4553-notices-at-a-stop.md) A portal's clean stop dropped its newest notices.
+- [4557](4557-refusals-on-windows.md) On Windows no refusal was recognised.
+- [4762](4762-no-reserve.md) With no reserve, a dead relay's people paid for a relay that could have succeeded it.
+- [4763](4763-a-dead-reserve-behind-nat.md) Dead relays behind NAT stayed in the reserve, and used up a home's budget.
 - [4005](4005-a-restore-forgot-revocations.md) A whole restore forgot revocations, and armings (4004).
 - [4152](4152-a-mark-in-the-reserve.md) A byte-order mark in `reserve` brought a blocked front back.
 - [4250](4250-long-headers-ended-a-shared-connection.md) One visitor's long header ended a connection that others share.
@@ -763,3 +775,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
 - [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
 - [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
+- [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
