@@ -2,7 +2,7 @@
 
 **Found** by a model that tested wrong clocks. The members' clocks stepped back 30 days, and were set to 45 s behind the true time. The council was held, its operators confirmed the true time, and the network's time went 30 days ahead, for good. After a step of under 15 minutes nobody was even asked.
 
-**Cause.** A member notes how far the network's time leads its wall clock, so that a pause still shows while the time is ahead ([641](641-two-liars-and-two-slow-wall-clocks.md)). Only a clock that came within the slack counted as mended. Any other step forward was a pause, and the operator's word for the wall clock was taken for the lead too.
+**Cause.** A member notes how far the network's time leads its wall clock, so that a pause still shows while the time is ahead ([641](641-two-liars-and-two-slow-clocks.md)). Only a clock that came within the slack counted as mended. Any other step forward was a pause, and the operator's word for the wall clock was taken for the lead too.
 
 **Fix.**
 
