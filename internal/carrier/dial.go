@@ -64,7 +64,7 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 		Route: route, Timestamp: d.Timestamp(route.Seen), Shape: shape, First: first,
 		Sent: d.Sent, Answered: d.Answered, Advanced: d.Advanced, HeedICMPAfter: d.HeedICMPAfter, Uncut: d.Uncut, Patience: d.Patience, Thinned: d.Thinned,
 	}
-	flight.redate = func() time.Time { return d.Timestamp(route.Seen) }
+	flight.redate = func() time.Time { return d.timestampOnceConnected(route.Seen) }
 	return c.Dial(ctx, d.Sockets, flight)
 }
 
@@ -82,6 +82,18 @@ func (f *Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error)
 		f.Answered()
 	}
 	return conn, err
+}
+
+// timestampOnceConnected is Timestamp for a flight that the listener is there to get. A machine that has slept unawares
+// knows the time only by its span's far end. That may be ahead, so it is safe only if the listener can note it: see [Premature].
+func (d Dialer) timestampOnceConnected(seen time.Time) time.Time {
+	timestamp := d.Timestamp(seen)
+	if n := d.Attempt - 1; d.Span != nil && n > Timestamps && n%Timestamps == 1 {
+		if woken := d.Span().Latest.Add(-backdating); woken.After(timestamp) {
+			return woken
+		}
+	}
+	return timestamp
 }
 
 // Timestamp returns this attempt's timestamp, given the route's Seen.
@@ -132,10 +144,6 @@ func timestampIn(span timebound.Span, seen time.Time, n int) time.Time {
 	latest := span.Earliest
 	if seen.After(latest) && !span.Before(seen) {
 		latest = seen
-	}
-	// A machine that has slept unawares knows the time only by the span's far end, and the listener may have restarted meanwhile.
-	if woken := span.Latest.Add(-backdating); n > Timestamps && n%Timestamps == 1 && woken.After(latest) {
-		return woken
 	}
 	return []time.Time{latest, latest, seen}[n%Timestamps]
 }

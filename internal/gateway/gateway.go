@@ -144,6 +144,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return frontdoor.Serve(running, ln, store.AtDoor(frontdoor.Config{
 		Role: "gateway", Seed: cfg.Seed, Plain: cfg.Plain, Host: cfg.Host, Metrics: cfg.Metrics, Panics: panics,
 		Parse: g.parse, OnShed: g.noteShed, OnJunk: g.junk.Inc, OnQuery: wayCounter(cfg, reserve),
+		Listed: func() []record.Gateway { return cfg.Network.Roster().Gateways },
 		Fronts: func() []record.Gateway { return clientsFronts(cfg.Network, cfg.Seed.Signer().Key()) },
 	}))
 }

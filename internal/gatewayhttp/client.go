@@ -305,8 +305,8 @@ func (c *Client) shun(cn *conn) (left bool) {
 // noteAnswer takes nil for one that was no refusal.
 func (c *Client) noteAnswer(cn *conn, busy *BusyError, asked time.Time) {
 	c.experience.tell(func(s *schedule.Scheduler, now time.Time) {
-		if busy != nil && busy.Doubtful {
-			cn.left.CompareAndSwap(false, s.FrontIsBusy(&c.target, cn.way, asked, now))
+		if busy != nil && (busy.Doubtful || cn.way.Front.Pin == record.Hash{}) { // Only a pin proves whose refusal it is.
+			cn.left.CompareAndSwap(false, s.FrontIsBusy(&c.target, cn.way, !busy.Doubtful, asked, now))
 		} else {
 			cn.left.CompareAndSwap(false, s.Answered(&c.target, cn.way, busy != nil, now))
 		}

@@ -132,7 +132,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return l.Metrics.Counter("lifeline_turned_away_total", "Requests that were not looked at.", "why", why).Inc
 	}
 	return frontdoor.Serve(ctx, forClients, store.AtDoor(frontdoor.Config{
-		Role: "lifeline", Seed: l.Seed, Plain: l.Plain, Host: l.Host, Metrics: l.Metrics, Panics: l.Metrics.Panics("lifeline", l.Log), Fronts: l.fronts,
+		Role: "lifeline", Seed: l.Seed, Plain: l.Plain, Host: l.Host, Metrics: l.Metrics, Panics: l.Metrics.Panics("lifeline", l.Log), Fronts: l.fronts, Listed: l.fronts,
 		Parse: parse, Opens: lifelinehttp.Opens, OnShed: turnedAway("shed"), OnJunk: turnedAway("junk"),
 	}))
 }

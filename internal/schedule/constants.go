@@ -76,7 +76,8 @@ const (
 	// would have answered. They are remembered for FailuresLast after the latest.
 	failuresCount, FailuresLast = 2 * time.Second, 5 * time.Minute
 	// overloadLasts is how long failures that overload would explain must go on before a front counts as lost.
-	overloadLasts = 30 * time.Second
+	// It is ownOverloadLasts for refusals that look like the gateway's own.
+	overloadLasts, ownOverloadLasts = 30 * time.Second, 2 * time.Minute
 	// passingCut is how long handshakes at an address may be cut before its names take terms, and passingCutIfProven if the first to be cut had worked.
 	passingCut, passingCutIfProven = 5 * time.Second, 30 * time.Second
 	// spoilerRests is how long a name is not shown at an address, once it has twice seemed to spoil that for another.

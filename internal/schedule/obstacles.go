@@ -34,9 +34,13 @@ func (s *Scheduler) NotPassedOn(t *Target, began, now time.Time) {
 }
 
 // FrontIsBusy notes that a front has refused a request, as it does for overload, and also when it has lost its server.
-// It reports whether to leave that way.
-func (s *Scheduler) FrontIsBusy(t *Target, w Way, began, now time.Time) (leave bool) {
-	s.note(t.Gateway, Overloaded, began, now)
+// A refusal that looks like the gateway's own is borne for longer. It reports whether to leave that way.
+func (s *Scheduler) FrontIsBusy(t *Target, w Way, asGateway bool, began, now time.Time) (leave bool) {
+	lasts := overloadLasts
+	if asGateway {
+		lasts = ownOverloadLasts
+	}
+	s.noteWithin(t.Gateway, Overloaded, lasts, began, now)
 	return s.saidBusy(t, w, now)
 }
 
@@ -49,6 +53,11 @@ func (s *Scheduler) noteFailure(d *Dial, now time.Time) {
 }
 
 func (o *obstacles) note(url string, f Fault, began, now time.Time) {
+	o.noteWithin(url, f, overloadLasts, began, now)
+}
+
+// noteWithin takes for how long an overload may explain the fault.
+func (o *obstacles) noteWithin(url string, f Fault, lasts time.Duration, began, now time.Time) {
 	if url == "" || !began.After(o.workedAt) {
 		return
 	}
@@ -59,9 +68,9 @@ func (o *obstacles) note(url string, f Fault, began, now time.Time) {
 	shownAfter, lostAfter := failuresCount, time.Duration(0)
 	switch f {
 	case Overloaded:
-		shownAfter, lostAfter = overloadLasts, overloadLasts
+		shownAfter, lostAfter = lasts, lasts
 	case Silent, NotPassedOn:
-		lostAfter = overloadLasts
+		lostAfter = lasts
 	}
 	if now.Sub(o.since) >= shownAfter {
 		o.fault = f

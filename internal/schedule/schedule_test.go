@@ -159,3 +159,15 @@ func TestADialThatIsDroppedAsItBeginsKeepsItsPlace(t *testing.T) {
 		}
 	}
 }
+
+// Bug 5035: any front can send the bytes of a gateway's refusal.
+func TestARefusalThatLooksLikeTheGatewaysOwnIsNotBorneForEver(t *testing.T) {
+	var s Scheduler
+	began, target := time.Unix(1e9, 0), &Target{Gateway: "g", Ways: Ways([]record.Gateway{{URL: "https://a.test/"}})}
+	for waited := time.Duration(0); waited <= ownOverloadLasts; waited += time.Second {
+		now := began.Add(waited)
+		if s.FrontIsBusy(target, target.Ways[0], true, now, now); s.LostAt("g").IsZero() != (waited < ownOverloadLasts) {
+			t.Fatalf("after %v it is lost at %v", waited, s.LostAt("g"))
+		}
+	}
+}

@@ -4,6 +4,6 @@
 
 **Cause.** The limit on headers was HPACK's longest string too, and a longer one is an error of the whole connection.
 
-**Fix.** HTTP/2 decodes up to 160 KB, which is more than Cloudflare passes on, and answers 431 to any request with over 8 KB. [Journal 4562](../4562-back-to-net-http.md) has how that memory is bounded, and the cost. A front that passes on more, or many thousands of tiny fields, can still lose its connection.
+**Fix.** A server that fronts connect to offers no HTTP/2, so no connection carries two people's requests at once. Our first fix, a larger limit, left two other forms (5030, 5031) and opened four holes in the bounds on memory (5032 to 5034, 5037). [Journal 4562](../4562-back-to-net-http.md) has those, and the cost.
 
-**Tests.** `TestLongHeadersCostTheirNeighboursNothing`, `TestHeadersThatNeverEndAreBounded`. The first case passes on real processes.
+**Tests.** `TestOnlyAServerThatIsPinnedOffersHTTP2`, `TestRequestsThatCannotBeEvictedAreFew`, `TestAPeerThatReadsNothingIsNotReadFrom`.

@@ -13,6 +13,6 @@ We first meant to remember each clock's steps back, and forgive as much. That ne
 
 **Cost.** If the time is ahead, and most members are paused with no portal running on, the time may make up less than the pause: only a lease, if it is confirmed, and nothing if it leaves under 15 minutes and under half of the lead. It never falls behind the wall clocks.
 
-**Left.** A clock under three days slow that is mended roughly during a reboot is still taken for an outage, if no portal denies that.
+A model that tested the fix showed what we had left: a clock two days slow, mended roughly during a reboot, was taken for an outage of two days. There too the time now moves only until every lease has ended.
 
 **Tests.** `TestSlowClocksThatAreMendedByHandMoveNothing` and `TestOperatorsVouchForTheirClocksAndNotForWhatWasMended` fail on 259a0610.

@@ -5,13 +5,14 @@
 | bug | what showed | cause | fix |
 |---|---|---|---|
 | 4731 | A relay whose clock was 1 s fast took 2 s longer to restart, and was replaced | It dated its first flight to the ingress by the machine's clock, and asked the enroller only 2 s later | It uses the earliest time that its last process's clock allows. After a reboot it still takes the 2 s |
-| 4732 | A client that had slept unawares could not dial its restarted relay while the fronts were blocked | With a span it sent only the earliest end, though the wall clock had moved the other | From the fifth dial, every third is dated a minute before the far end, if that is later |
+| 4732 | A client that had slept unawares could not dial its restarted relay while the fronts were blocked | With a span it sent only the earliest end, though the wall clock had moved the other | From the fifth dial over TCP, every third is dated a minute before the far end, if that is later |
 | 4733 | A copy of a flight that a fast clock had dated ahead was answered after the relay's restart, against P8 | Such flights were remembered only in memory | The relay keeps the last 8,192 of their IDs on disk |
 | 4734 | `doctor` called a working relay blocked | It dialled once, with the likeliest timestamp | It dials up to six times, a second apart, until the relay has answered |
 
 The fix of 4732 sends more flights that may be dated ahead, so we would not have made it without that of 4733. [578](578-a-search-for-the-time.md) rejected a filter on the disk, but that one would have admitted flights, and an old disk would have made it lie. This one only refuses more. For 4733 the tester also suggested trying the registration's time first, which would not help once the relay has restarted since.
 
-**Left.** A relay whose disk is lost or goes back forgets those IDs, as in bug 54.
+**Left.** Our first fix of 4732 dated datagrams so too. A model that tested it replayed one that had been sent while the relay was down, and got an answer (5036). So only a flight whose connection has been taken is dated by the far end, and **4732 is open on `udp` and behind NAT.** A client that was never told the time has always sent such datagrams, so **5036 is open** for it. Both need flights that are bound to a value which the relay draws at each start, and not to a date.
+A relay whose disk is lost or goes back forgets those IDs, as in bug 54.
 
 **Cost.** A file of up to 64 KB, written at most once a second while such flights come. `doctor` sends a blocked relay six flights, and one that fails at once takes it 5 s.
 

@@ -73,3 +73,15 @@ func TestAConfirmedPauseEndsEveryLeaseThoughTheTimeIsAhead(t *testing.T) {
 	w.run(5 * time.Second)
 	w.wantWithin(day-time.Hour+lease+2*slack, 2*time.Second)
 }
+
+func TestSlowClocksThatAreMendedDuringARebootMoveTheTimeOnlyPastTheLeases(t *testing.T) {
+	for _, members := range sizes {
+		w := running(t, members, 0)
+		w.setWalls(-2 * day)
+		w.run(5 * time.Second)
+		w.reboot(time.Second)
+		w.setWalls(-45 * time.Second)
+		w.run(10 * time.Second)
+		w.wantWithin(lease+2*slack, 2*time.Second)
+	}
+}

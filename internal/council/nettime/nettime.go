@@ -164,7 +164,11 @@ func (c *Clock) start(in Input, council council) State {
 	behind := date.Before(last.Add(-slack))
 	if behind {
 		// The time may have been ahead of them. The lead was measured from its own, which may be slower than the others'.
-		date = later(date, in.Wall.Add(c.wall.lead))
+		led := in.Wall.Add(c.wall.lead)
+		if enough := leasesEnd(last, in.Roster.Params); c.wall.isMended(last.Sub(date)) && led.After(enough) {
+			led = enough
+		}
+		date = later(date, led)
 	}
 	away := date.Sub(last)
 	vouched, _ := c.portals.reached(in)

@@ -33,10 +33,13 @@ func (w *wall) watch(r timebound.Reading, now time.Time, slack time.Duration) {
 	switch lead := now.Sub(r.Wall); {
 	case lead <= slack: // It has been mended, or is ahead.
 		w.lead = 0
-	case w.lead-lead <= slack, lead <= min(w.lead/2, MaxStep): // It has not stepped forward, or has been mended roughly, as by hand.
+	case w.lead-lead <= slack, w.isMended(lead): // The first has not stepped forward.
 		w.lead = lead
 	} // Otherwise it has stepped forward and is still well behind. The old lead stands, to show that step.
 }
+
+// isMended reports whether a clock that is now so far behind has been set roughly right, as by hand.
+func (w *wall) isMended(behind time.Duration) bool { return behind <= min(w.lead/2, MaxStep) }
 
 // measure takes the lead anew, once the time has stepped.
 func (w *wall) measure(r timebound.Reading, now time.Time) { w.lead = max(now.Sub(r.Wall), 0) }

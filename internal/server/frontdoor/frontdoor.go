@@ -7,6 +7,7 @@ package frontdoor
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/url"
 	"sync"
@@ -45,6 +46,8 @@ type Config struct {
 	Panics  *metrics.Panics
 	// Fronts, if not nil, returns those by which clients are told to come. The server is unhealthy while none passes its requests on.
 	Fronts func() []record.Gateway
+	// Listed, if not nil, returns the roster's entries, of which one may pin its key. Without that it offers no HTTP/2: see [door.isShared].
+	Listed func() []record.Gateway
 
 	// Parse decodes a request's body. It comes before admission, so it must be cheap.
 	Parse func(body []byte) (Job, error)
@@ -62,6 +65,8 @@ type door struct {
 	transfers *quota.Pool // for requests and replies that wait for their clients
 	parts     parts
 	probe     *probe
+	pin       record.Hash
+	http1Only *tls.Config
 }
 
 // Serve answers requests on ln until ctx ends, and closes it.
@@ -96,6 +101,8 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	if cfg.Plain {
 		err = serve(entrance, false)
 	} else {
+		d.pin, d.http1Only = Pin(cfg.Seed), secure.Clone()
+		d.http1Only.NextProtos = []string{"http/1.1"}
 		secure.GetConfigForClient, secure.NextProtos = d.admitHello, []string{"h2", "http/1.1"}
 		http1 := handedListener{entrance, make(chan net.Conn), running.Done()}
 		http2 := handedListener{entrance, make(chan net.Conn), running.Done()}

@@ -15,12 +15,18 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-// HAProxy has its own HTTP/2. Nginx and Varnish speak only HTTP/1 to an origin.
-func TestHAProxyPassesRequestsOnByHTTP2(t *testing.T) {
+// HAProxy has its own HTTP/2, which it asks for. Nginx and Varnish speak only HTTP/1 to an origin.
+func TestHAProxyPassesRequestsOn(t *testing.T) {
 	tier.Slow(t)
+	t.Run("by HTTP/2", func(t *testing.T) { behindHAProxy(t, Pin(record.Seed{})) })
+	t.Run("by HTTP/1, with no pin", func(t *testing.T) { behindHAProxy(t, record.Hash{}) })
+}
+
+func behindHAProxy(t *testing.T, pin record.Hash) {
 	haproxy, err := exec.LookPath("haproxy")
 	if err != nil {
 		t.Skip("haproxy is not installed")
@@ -31,7 +37,9 @@ func TestHAProxyPassesRequestsOnByHTTP2(t *testing.T) {
 	}
 	var tasks sync.WaitGroup
 	t.Cleanup(tasks.Wait)
-	tasks.Go(func() { Serve(t.Context(), ln, (&origin{t: t}).config()) })
+	o := &origin{t: t}
+	o.listed.Store(&record.Gateway{Pin: pin})
+	tasks.Go(func() { Serve(t.Context(), ln, o.config()) })
 
 	dir, _ := os.MkdirTemp("", "door") // A socket's path must be short.
 	defer os.RemoveAll(dir)
@@ -43,7 +51,7 @@ func TestHAProxyPassesRequestsOnByHTTP2(t *testing.T) {
 	timeout client 2m
 	timeout server 2m
 	http-reuse always
-	server door %s ssl verify none alpn h2 proto h2
+	server door %s ssl verify none alpn h2,http/1.1
 `, socket, ln.Addr()), 0o600)
 	cmd := exec.CommandContext(t.Context(), haproxy, "-db", "-f", config)
 	if err := cmd.Start(); err != nil {

@@ -12,8 +12,9 @@ import (
 )
 
 const (
+	maxHead    = 8 << 10
 	maxStreams = 128
-	// What arrives is bounded by intake and by transfers, so the windows need only keep a far front from waiting.
+	// What arrives is bounded by intake and by transfers, so the windows need only keep a far client from waiting.
 	streamWindow, connWindow = maxRequest, 2 * maxRequest
 	frameSize                = 16 << 10
 )
@@ -27,6 +28,8 @@ func (d *door) httpServer(ctx context.Context, http2 bool) *http.Server {
 		WriteTimeout:   2 * slowestClient,
 		IdleTimeout:    keepIdle,
 		MaxHeaderBytes: maxHead,
+
+		DisableGeneralOptionsHandler: true,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: frameSize, WriteByteTimeout: 2 * slowestClient,
 			MaxReceiveBufferPerConnection: connWindow, MaxReceiveBufferPerStream: streamWindow,
@@ -43,7 +46,6 @@ func (d *door) httpServer(ctx context.Context, http2 bool) *http.Server {
 	s.Protocols.SetHTTP1(!http2)
 	s.Protocols.SetUnencryptedHTTP2(http2)
 	if http2 {
-		s.MaxHeaderBytes = maxFrontsHead
 		s.ConnState = func(conn net.Conn, state http.ConnState) {
 			if c := conn.(secureConn).caller; state == http.StateIdle && c.replying.Swap(false) {
 				line.Uncork(c.conn.Conn.(*intakeConn).Conn) // A reply ends the small writes of a new connection.

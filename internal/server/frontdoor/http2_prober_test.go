@@ -104,7 +104,7 @@ func TestAScanSeesWhatItWouldOfAnyGoServer(t *testing.T) {
 	}
 	withOrigin(t, func(o *origin) {
 		usual := &http.Server{
-			MaxHeaderBytes: maxFrontsHead, ErrorLog: log.New(io.Discard, "", 0),
+			MaxHeaderBytes: maxHead, ErrorLog: log.New(io.Discard, "", 0),
 			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: frameSize, MaxReceiveBufferPerConnection: connWindow, MaxReceiveBufferPerStream: streamWindow},
 			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				w.Header().Set("Cache-Control", "no-store")

@@ -8,8 +8,9 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
-	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -17,6 +18,8 @@ import (
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/listener"
 )
 
 // Bug 2780: a front passes a request on in the pieces in which it comes, on a connection that others share.
@@ -36,75 +39,64 @@ func TestARequestInTinyPiecesCostsItsNeighboursNothing(t *testing.T) {
 	})
 }
 
-// Bug 4250: a front passes on long headers too, whatever the server's setting says.
-func TestLongHeadersCostTheirNeighboursNothing(t *testing.T) {
-	withOrigin(t, func(o *origin) {
-		p := o.player()
-		p.post(1, "slow")
-		for i, size := range []int{9000, 20_000, 128 << 10} {
-			id := uint32(2*i + 3)
-			begin(p.Framer, id, hpack.HeaderField{Name: "a", Value: strings.Repeat("X", size)})
-			if end, _, closed := p.after(time.Second, id); end != "431" || closed {
-				o.t.Errorf("%d bytes: it ended with %q; closed %v", size, end, closed)
+// Bugs 4250, 5030 and 5031: by HTTP/1 a front's visitor can end no connection but their own.
+func TestOnlyAServerThatIsPinnedOffersHTTP2(t *testing.T) {
+	for pin, want := range map[record.Hash]string{Pin(record.Seed{}): "h2", {}: "http/1.1", {1}: "http/1.1"} {
+		withOrigin(t, func(o *origin) {
+			o.listed.Store(&record.Gateway{Pin: pin})
+			if got := o.dial("h2", "http/1.1").ConnectionState().NegotiatedProtocol; got != want {
+				o.t.Errorf("with the pin %.8v it speaks %q", pin, got)
 			}
-		}
-		if end, _, _ := p.after(10*time.Second, 1); end != "whole" {
-			o.t.Errorf("the neighbour has ended with %q", end)
-		}
-	})
-}
-
-// Each byte here is a whole field, which the server keeps until the headers end.
-func TestHeadersThatNeverEndAreBounded(t *testing.T) {
-	withOrigin(t, func(o *origin) {
-		const most = maxTransfers * placeSize / decodedHead
-		var strangers []*player
-		for range most + 20 {
-			p := o.player()
-			p.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: bytes.Repeat([]byte{0x80 | 21}, 4000)})
-			strangers = append(strangers, p)
-		}
-		time.Sleep(5 * time.Second)
-		open := 0
-		for _, p := range strangers {
-			if _, _, closed := p.after(0, 0); !closed {
-				open++
-			}
-		}
-		if open > most || open < most/2 {
-			o.t.Errorf("%d are kept, and there is room for %d", open, most)
-		}
-	})
-}
-
-type readerConn struct {
-	net.Conn
-	r io.Reader
-}
-
-func (c readerConn) Read(p []byte) (int, error) { return c.r.Read(p) }
-
-func TestHeadersCountOnlyUntilTheirLastFrame(t *testing.T) {
-	sent := bytes.NewBufferString(http2.ClientPreface)
-	w := http2.NewFramer(sent, nil)
-	w.WriteSettings()
-	begin(w, 1)
-	w.WriteData(1, true, make([]byte, 100))
-	from := sent.Len() + frameHeaderSize
-	begin(w, 3, hpack.HeaderField{Name: "a", Value: strings.Repeat("X", 2*frameSize)})
-	until := sent.Len()
-	w.WriteData(3, true, nil)
-	for name, pieces := range map[string]func(io.Reader) io.Reader{"bytes": iotest.OneByteReader, "halves": iotest.HalfReader} {
-		pool := quota.NewPool(maxTransfers)
-		conn := watchHeads(readerConn{r: pieces(bytes.NewReader(sent.Bytes()))}, pool)
-		for at := 0; at < sent.Len(); {
-			n, _ := conn.Read(make([]byte, 27))
-			at += n
-			if counted := pool.Held() > 0; counted != (at >= from && at < until) {
-				t.Fatalf("in %s, after %d bytes: counted is %v", name, at, counted)
-			}
-		}
+		})
 	}
+}
+
+// Bugs 5032 and 5033: package http keeps each of these until its answer has been read, or its body has come.
+func TestRequestsThatCannotBeEvictedAreFew(t *testing.T) {
+	for name, fields := range map[string][]string{
+		"forbidden": append(get[:8:8], "te", "x"),
+		"too long":  append(get[:8:8], "a", strings.Repeat("X", maxHead-1000), "b", strings.Repeat("X", maxHead/2)),
+		"trailers":  {":method", "POST", ":scheme", "https", ":authority", "door", ":path", "/", "trailer", "a,b,c"},
+	} {
+		withOrigin(t, func(o *origin) {
+			p := o.player(http2.Setting{ID: http2.SettingInitialWindowSize})
+			time.Sleep(time.Second)
+			before := runtime.NumGoroutine()
+			for i := range uint32(maxStreams) {
+				head(p.Framer, 2*i+1, false, fields...)
+			}
+			time.Sleep(time.Second)
+			more := runtime.NumGoroutine() - before
+			if _, _, closed := p.after(handlerWait, 0); more > 2*maxUnhandled || !closed {
+				o.t.Errorf("%s: %d more goroutines; closed %v", name, more, closed)
+			}
+		})
+	}
+}
+
+// Bug 5037: each ping's answer is queued.
+func TestAPeerThatReadsNothingIsNotReadFrom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		conn := pace(far, new(caller))
+		go conn.Write([]byte("an answer"))
+		go io.Copy(io.Discard, conn)
+		synctest.Wait()
+		var pings atomic.Int32
+		go func() {
+			io.WriteString(near, http2.ClientPreface)
+			for w := http2.NewFramer(near, nil); pings.Load() < 1000 && w.WritePing(false, [8]byte{}) == nil; {
+				pings.Add(1)
+			}
+		}()
+		synctest.Wait()
+		unread := pings.Load()
+		go io.Copy(io.Discard, near)
+		synctest.Wait()
+		if near.Close(); unread != maxUnanswered || pings.Load() != 1000 {
+			t.Errorf("it took %d pings while the peer read nothing, and %d in all", unread, pings.Load())
+		}
+	})
 }
 
 // Bug 2781: a reply that is never read must not keep a goroutine, however small it is.
@@ -141,7 +133,7 @@ func TestAFloodOfResetsLetsHeldRequestsFinish(t *testing.T) {
 	})
 }
 
-func TestAFloodOfFramesKeepsNothing(t *testing.T) {
+func TestAFloodOfFramesKeepsNoGoroutine(t *testing.T) {
 	for name, send := range map[string]func(w *http2.Framer, i uint32){
 		"pings":    func(w *http2.Framer, _ uint32) { w.WritePing(false, [8]byte{}) },
 		"settings": func(w *http2.Framer, _ uint32) { w.WriteSettings() },
@@ -209,3 +201,54 @@ func TestAMissingPartIsNoSignOfOverload(t *testing.T) {
 		}
 	})
 }
+
+// Whatever a peer sends, its connection leaves nothing behind.
+func FuzzHTTP2(f *testing.F) {
+	var seed bytes.Buffer
+	w := http2.NewFramer(&seed, nil)
+	w.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3}, http2.Setting{ID: http2.SettingHeaderTableSize, Val: 50})
+	for id, body := range []string{"hello", "hold", "large", ""} {
+		begin(w, uint32(2*id+1), hpack.HeaderField{Name: "x-forwarded-for", Value: "192.0.2.9"})
+		w.WriteDataPadded(uint32(2*id+1), body != "", []byte(body), []byte{0})
+	}
+	w.WriteWindowUpdate(1, 9)
+	w.WritePing(false, [8]byte{})
+	w.WriteRSTStream(3, 0)
+	f.Add(seed.Bytes(), true)
+	f.Add(seed.Bytes(), false)
+	f.Fuzz(func(t *testing.T, frames []byte, reads bool) {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			defer near.Close()
+			o := &origin{t: t}
+			d := &door{Config: o.config(), transfers: quota.NewPool(8), probe: newProbe()}
+			entrance := listener.New(intakeListener{pipeListener{conn: far}, quota.NewPool(maxIntake)}, 1)
+			conn, _ := entrance.Accept()
+			c, handed := newCaller(conn.(*listener.Conn)), handedListener{entrance, make(chan net.Conn), t.Context().Done()}
+			go d.httpServer(t.Context(), true).Serve(handed)
+			handed.hand(secureConn{pace(conn, c), c})
+			if reads {
+				go io.Copy(io.Discard, near)
+			}
+			go near.Write(append([]byte(http2.ClientPreface), frames...))
+			time.Sleep(time.Minute)
+			if reads {
+				near.Close()
+			}
+			time.Sleep(2 * time.Hour)
+			if d.transfers.Held() != 0 || o.running.Load() != 0 || entrance.Len() != 0 {
+				t.Errorf("%d places, %d jobs and %d connections are left", d.transfers.Held(), o.running.Load(), entrance.Len())
+			}
+		})
+	})
+}
+
+// A pipeListener accepts one connection.
+type pipeListener struct {
+	net.Listener
+	conn net.Conn
+}
+
+func (l pipeListener) Accept() (net.Conn, error) { return l.conn, nil }
+func (l pipeListener) Close() error              { return nil }
+func (l pipeListener) Addr() net.Addr            { return l.conn.LocalAddr() }

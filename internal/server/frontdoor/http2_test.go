@@ -21,6 +21,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
@@ -34,6 +35,7 @@ type origin struct {
 	shed    atomic.Int32
 	metrics *metrics.Registry
 	log     bytes.Buffer
+	listed  atomic.Pointer[record.Gateway] // pinned, if nil
 }
 
 // These are the protocol's defaults.
@@ -44,7 +46,10 @@ var largeReply = bytes.Repeat([]byte("0123456789"), 500_000)
 func (o *origin) config() Config {
 	o.metrics = metrics.New()
 	panics := o.metrics.ExpectedPanics("door", slog.New(slog.NewTextHandler(&o.log, nil)))
-	return Config{Panics: panics, OnShed: func() { o.shed.Add(1) }, OnJunk: func() {}, Parse: func(body []byte) (Job, error) {
+	listed := func() []record.Gateway {
+		return []record.Gateway{*cmp.Or(o.listed.Load(), &record.Gateway{Pin: Pin(record.Seed{})})}
+	}
+	return Config{Listed: listed, Panics: panics, OnShed: func() { o.shed.Add(1) }, OnJunk: func() {}, Parse: func(body []byte) (Job, error) {
 		return func(ctx context.Context) []byte {
 			o.running.Add(1)
 			defer o.running.Add(-1)
@@ -79,13 +84,13 @@ func withOrigin(t *testing.T, test func(*origin)) {
 	})
 }
 
-func (o *origin) dial(protocol string) *tls.Conn {
+func (o *origin) dial(protocols ...string) *tls.Conn {
 	raw, err := o.peer.Dial(o.t.Context(), "192.0.2.2:443")
 	if err != nil {
 		o.t.Fatal(err)
 	}
 	o.t.Cleanup(func() { raw.Close() })
-	conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}})
+	conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, NextProtos: protocols})
 	if err := conn.Handshake(); err != nil {
 		o.t.Fatal(err)
 	}
@@ -285,7 +290,7 @@ func TestStreamsAreBoundedEvenIfTheyAreReset(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			p.WriteRSTStream(id, http2.ErrCodeCancel)
 		}
-		if _, _, closed := p.after(2*time.Second, 0); !closed || o.running.Load() != maxStreams {
+		if _, _, closed := p.after(handlerWait+time.Second, 0); !closed || o.running.Load() != maxStreams {
 			o.t.Errorf("a flood of resets has %d running", o.running.Load())
 		}
 	})
@@ -295,7 +300,7 @@ func TestABadOrSlowRequestCostsOnlyItsOwnStream(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		p := o.player()
 		begin(p.Framer, 1)
-		begin(p.Framer, 3, hpack.HeaderField{Name: "a", Value: strings.Repeat("X", maxHead/2)}, hpack.HeaderField{Name: "b", Value: strings.Repeat("X", maxHead/2)})
+		begin(p.Framer, 3, hpack.HeaderField{Name: "a", Value: strings.Repeat("X", maxHead-1000)}, hpack.HeaderField{Name: "b", Value: strings.Repeat("X", maxHead/2)})
 		p.post(5, "hold")
 		p.WriteData(5, true, []byte("more"))
 		time.Sleep(time.Second)
@@ -328,6 +333,9 @@ func TestASilentPeerIsHungUpOn(t *testing.T) {
 		soon, _, _ := p.after(slowestClient-time.Second, 1)
 		if end, _, _ := p.after(2*time.Second, 1); soon != "" || end != "400" {
 			o.t.Errorf("a request that never comes whole has ended with %q, and then with %q", soon, end)
+		}
+		if _, _, closed := p.after(keepIdle+3*time.Second, 0); !closed {
+			o.t.Error("its connection is kept")
 		}
 	})
 }

@@ -31,11 +31,7 @@ var room = admission.Room{Jobs: 8192, Wait: timing.DoorWait}
 
 const (
 	// maxRefusals is how many requests in a row are refused on one connection before it is closed, since refusing a connection costs less.
-	// A front that fills its streams has that many refused now and then.
 	maxRefusals = 4 * maxStreams
-	// A connection with manyOpen requests is a front's. Each of its refusals keeps its stream for the whole wait, however
-	// early it is decided. The front then has no stream for more, and turns the rest of a flood away at no cost here.
-	manyOpen = 16
 	// To take a connection and refuse it costs an eighth of a handshake, so a flood could take every processor. No more are
 	// taken for so many times as long as refusing took. The kernel drops the rest, whose senders try again after a second.
 	restPerRefusal, maxRest = 12, 20 * time.Millisecond
@@ -43,12 +39,12 @@ const (
 
 // A caller is a connection: a client's, or a front's.
 type caller struct {
-	conn     *listener.Conn
-	peer     netip.AddrPort
-	owner    quota.Owner
-	refusals atomic.Int32
-	open     atomic.Int32 // requests
-	replying atomic.Bool  // a reply has been left to package http since the connection was last idle
+	conn      *listener.Conn
+	peer      netip.AddrPort
+	owner     quota.Owner
+	refusals  atomic.Int32
+	unhandled chan struct{} // see pacedConn; nil for HTTP/1
+	replying  atomic.Bool   // a reply has been left to package http since the connection was last idle
 }
 
 func newCaller(conn *listener.Conn) *caller {
@@ -107,7 +103,7 @@ func (d *door) shakeHands(ctx context.Context, c *caller, secure *tls.Config, ht
 	case err != nil:
 		c.conn.Close()
 	case conn.ConnectionState().NegotiatedProtocol == "h2":
-		http2.hand(secureConn{watchHeads(conn, d.transfers), c})
+		http2.hand(secureConn{pace(conn, c), c})
 	default:
 		http1.hand(secureConn{conn, c})
 	}
@@ -127,6 +123,9 @@ func (d *door) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if !d.gate.Admit(hello.Context(), admission.Priority{Known: true, Owner: sender{peer: peer}.owner()}) {
 		d.OnShed()
 		return nil, errBusy
+	}
+	if d.isShared() {
+		return d.http1Only, nil
 	}
 	return nil, nil
 }

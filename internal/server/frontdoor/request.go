@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/admission"
 )
 
@@ -24,8 +23,12 @@ const (
 // ServeHTTP takes a request at any path.
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(callerKey{}).(*caller)
-	c.open.Add(1)
-	defer c.open.Add(-1)
+	c.handled()
+	if len(r.Trailer) > 0 { // No client declares any, and a few kilobytes of their names would keep hundreds.
+		d.OnJunk()
+		c.conn.Close()
+		return
+	}
 	w.Header().Set("Cache-Control", "no-store")
 	status, body := http.StatusServiceUnavailable, []byte(nil)
 	func() {
@@ -36,12 +39,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d *door) answer(w http.ResponseWriter, r *http.Request, c *caller) (status int, body []byte) {
-	switch {
-	case headSize(r) > maxHead:
-		d.OnJunk()
-		clear(r.Header) // The reply may wait long, and only that is counted.
-		return http.StatusRequestHeaderFieldsTooLarge, nil
-	case r.Method != http.MethodPost:
+	if r.Method != http.MethodPost {
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		return http.StatusNotFound, []byte("404 page not found\n")
@@ -59,13 +57,9 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, c *caller) (status
 		from = senderOf(c.peer, forwardedFor, d.Plain)
 		owner = from.owner()
 	}
-	arrived, crowded := time.Now(), c.open.Load() > manyOpen
 	if !d.gate.Admit(r.Context(), admission.Priority{Known: true, Opening: serve.opens, Owner: owner}) {
 		if r.Context().Err() == nil {
 			d.turnAway(w, c)
-		}
-		if crowded {
-			host.Sleep(r.Context(), room.Wait-time.Since(arrived))
 		}
 		return d.askAgain(w), nil
 	}

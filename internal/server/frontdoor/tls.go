@@ -36,6 +36,12 @@ func CheckPin(listed []record.Gateway, pin record.Hash) error {
 	return errors.New("the roster pins no server to this key, so clients refuse it: restore the key from a backup, or ask the council to add this one")
 }
 
+// isShared reports whether a connection may be a front's, and so carry many people's requests. Package http ends
+// a whole connection of HTTP/2 for some that fronts pass on, such as one with a long header, or a late trailer.
+func (d *door) isShared() bool {
+	return d.Listed != nil && !slices.ContainsFunc(d.Listed(), func(g record.Gateway) bool { return g.Pin == d.pin })
+}
+
 // Pin returns the roster's pin for a server that clients reach directly.
 func Pin(seed record.Seed) record.Hash {
 	info, _ := x509.MarshalPKIXPublicKey(ownKey(seed).Public()) // cannot fail for P-256
