@@ -13,6 +13,6 @@ We first meant to remember each clock's steps back, and forgive as much. That ne
 
 **Cost.** If the time is ahead, and most members are paused with no portal running on, the time may make up less than the pause: only a lease, if it is confirmed, and nothing if it leaves under 15 minutes and under half of the lead. It never falls behind the wall clocks.
 
-A model that tested the fix showed what we had left: a clock two days slow, mended roughly during a reboot, was taken for an outage of two days. There too the time now moves only until every lease has ended.
+A model that tested the fix showed what we had left: a clock two days slow, mended roughly during a reboot, was taken for an outage of two days. There too the time now moves only until every lease has ended. On real processes that is 11 minutes, so the tester's script, which allows one, still fails in that form. Nothing tells it from an outage while the time was ahead, after which leases must end.
 
 **Tests.** `TestSlowClocksThatAreMendedByHandMoveNothing` and `TestOperatorsVouchForTheirClocksAndNotForWhatWasMended` fail on 259a0610.
