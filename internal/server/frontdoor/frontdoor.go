@@ -101,8 +101,8 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	if cfg.Plain {
 		err = serve(entrance, false)
 	} else {
-		d.pin, d.http1Only = Pin(cfg.Seed), secure.Clone()
-		d.http1Only.NextProtos = []string{"http/1.1"}
+		d.pin, d.http1Only = Pin(cfg.Seed), secure.Clone() // It names no protocol, so a front that offers only HTTP/2 can fall back too.
+
 		secure.GetConfigForClient, secure.NextProtos = d.admitHello, []string{"h2", "http/1.1"}
 		http1 := handedListener{entrance, make(chan net.Conn), running.Done()}
 		http2 := handedListener{entrance, make(chan net.Conn), running.Done()}

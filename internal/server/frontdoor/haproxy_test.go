@@ -51,7 +51,7 @@ func behindHAProxy(t *testing.T, pin record.Hash) {
 	timeout client 2m
 	timeout server 2m
 	http-reuse always
-	server door %s ssl verify none alpn h2,http/1.1
+	server door %s ssl verify none alpn h2
 `, socket, ln.Addr()), 0o600)
 	cmd := exec.CommandContext(t.Context(), haproxy, "-db", "-f", config)
 	if err := cmd.Start(); err != nil {

@@ -41,7 +41,7 @@ func TestARequestInTinyPiecesCostsItsNeighboursNothing(t *testing.T) {
 
 // Bugs 4250, 5030 and 5031: by HTTP/1 a front's visitor can end no connection but their own.
 func TestOnlyAServerThatIsPinnedOffersHTTP2(t *testing.T) {
-	for pin, want := range map[record.Hash]string{Pin(record.Seed{}): "h2", {}: "http/1.1", {1}: "http/1.1"} {
+	for pin, want := range map[record.Hash]string{Pin(record.Seed{}): "h2", {}: "", {1}: ""} {
 		withOrigin(t, func(o *origin) {
 			o.listed.Store(&record.Gateway{Pin: pin})
 			if got := o.dial("h2", "http/1.1").ConnectionState().NegotiatedProtocol; got != want {
