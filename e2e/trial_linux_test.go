@@ -159,18 +159,24 @@ func TestAClientGoesBackAfterAKillAndKeepsItsWalletFromAVersionThatRewritesIt(t 
 	startsAs("v2.0.0") // One mishap does not condemn it.
 }
 
-func TestAReleaseOfRevision4UpdatesItselfToThisOne(t *testing.T) {
-	p := thePublisher(t)
+// revision4 returns its users' program, as v1.0.0.
+func (p publisher) revision4(t *testing.T) string {
 	need(t, "git")
-	tree, release := t.TempDir(), p.release(t, "v2.0.0")
+	tree := t.TempDir()
 	shell(t, `git -C .. archive 259a0610 go.mod go.sum client cmd deploy internal | tar -xC "$1"
 		go build -C "$1" -trimpath -buildvcs=false -ldflags "-s -w -X $2cmd/internal/cli.release=v1.0.0 -X $2internal/update.trusted=$3" ./cmd/hopscotch`, tree, module, p.fingerprint)
+	return filepath.Join(tree, "hopscotch")
+}
+
+func TestAReleaseOfRevision4UpdatesItselfToThisOne(t *testing.T) {
+	p := thePublisher(t)
+	old, release := p.revision4(t), p.release(t, "v2.0.0")
 	n := newNetwork(t)
 	n.env = p.servers()
 	n.start()
 	n.amendUntil("revision 4 or later", "--min-revision", "4") // as in a network that has been upgraded
 	relay, user := n.all("relay")[0], n.newMember("client", "socks")
-	user.program, relay.program = filepath.Join(t.TempDir(), "hopscotch"), filepath.Join(tree, "hopscotch")
+	user.program, relay.program = filepath.Join(t.TempDir(), "hopscotch"), old
 	shell(t, `cp "$1" "$2"; printf '\nhopscotch-link %s end-of-link\n' "$3" >>"$2"`, relay.program, user.program, n.link())
 	user.Args, relay.Args = append(user.Args, "--socks", user.Addrs["socks"]), append(relay.Args, "--auto-update", "--auto-update-within", "4s")
 	n.kill(relay)
@@ -192,4 +198,52 @@ func TestAReleaseOfRevision4UpdatesItselfToThisOne(t *testing.T) {
 	if link != n.link() || n.wallet().Identity.Seed != identity {
 		t.Errorf("the update lost the link or the identity: %v", err)
 	}
+}
+
+func TestAStolenKeyAndAGatewayInstallNothingOnceTheCouncilNamesARelease(t *testing.T) {
+	p := thePublisher(t)
+	n := newNetwork(t)
+	n.env = p.servers()
+	genuine, stolen, old := p.release(t, "v2.0.0"), p.flawed(t, "v9.0.0", "exit 1"), p.revision4(t)
+	n.start()
+	n.amendUntil(`may install the release "v2.0.0"`, "--min-revision", "4", "--release-key", p.fingerprint, "--release", genuine)
+	gateways, portals := n.all("gateway"), n.all("portal")
+	for _, m := range portals {
+		eventually(t, "a portal has the roster, and lacks that release", func() error {
+			page, err := get("", "http://"+m.Addrs["metrics"]+"/healthz")
+			return contains(fmt.Append(nil, page, err), "another release than the roster names")
+		})
+	}
+	publish := func(m *member, release string) {
+		save(t, "publish", "--release-key", p.fingerprint, "--dir", m.Dir, release)
+	}
+	publish(gateways[0], stolen)
+	publish(gateways[1], genuine)
+	p.awaitCopies(t, "v2.0.0", dirsOf(portals)...)
+
+	starts := func(program string) *member {
+		user := n.newMember("client", "socks")
+		user.Args, user.program = append(user.Args, n.link(), "--socks", user.Addrs["socks"]), program
+		n.run(user)
+		n.browse(user)
+		return user
+	}
+	user := starts(p.install(t, "v1.0.0"))
+	said, err := exec.Command(user.program, "update", "--dir", user.Dir).CombinedOutput()
+	check(t, errors.Join(contains(said, "Installed v2.0.0"), err))
+	starts(old) // It reads the roster.
+
+	// A relay asks only its portal, and that is now the thief's too.
+	for _, m := range portals {
+		publish(m, stolen)
+	}
+	relay := n.all("relay")[0]
+	n.kill(relay)
+	relay.program = p.install(t, "v1.0.0")
+	n.run(relay)
+	eventually(t, "the relay refuses", func() error {
+		said, _ := exec.Command(relay.program, "update", "--dir", relay.Dir).CombinedOutput()
+		return contains(said, "no server that was asked offers it")
+	})
+	isVersion(t, relay.program, "v1.0.0")
 }

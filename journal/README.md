@@ -479,6 +479,7 @@ Read these first.
 ## Programs and documentation
 
 - [4920](4920-the-old-version-keeps-the-name.md) The last version that worked keeps the program's name, and runs a newer one as its child until that has proved itself.
+- [4921](4921-the-council-names-the-release.md) The roster names the one release that may be copied and installed. A network that has named none is as exposed as before.
 - [3050](3050-updates-through-the-network.md) Updates come through the network, under the signature that releases had already, and a link is a line after the program.
 - [3020](3020-a-household-by-wireguard.md) A family's phones, by WireGuard: keeping it at home, what is stored, and the proxy's password.
 - [3021](3021-what-a-phone-costs.md) What a phone costs in processor and memory, and what each change gained.

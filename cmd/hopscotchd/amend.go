@@ -18,15 +18,16 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/founding"
+	"example.com/hopscotch/internal/update"
 )
 
 var amendCommand = cli.Command{
 	Name:    "amend",
 	Summary: "draft a change to a running network",
 	Help: `Prints an amendment that adds or removes council members, gateways or portals, or
-changes the puzzle's price. To replace a party, add the new and remove the old
-together. Anyone may draft one; it takes effect once enough of the council have
-run "hopscotchd approve". Identities survive it.
+changes the puzzle's price or the release that programs may install. To replace a party,
+add the new and remove the old together. Anyone may draft one; it takes effect once
+enough of the council have run "hopscotchd approve". Identities survive it.
 
   hopscotchd fetch LINK > network.json
   hopscotchd amend --network network.json --add new.descriptor --remove FINGERPRINT > amendment.json`,
@@ -43,13 +44,19 @@ run "hopscotchd approve". Identities survive it.
 		// Gives an empty amendment, to displace one that /healthz calls stuck. Off, since an empty one is otherwise a mistake.
 		// Gain not measured; journal 522.
 		unchanged := fs.Bool("unchanged", false, "draft it even if it changes nothing, to take the place of one that is stuck")
-		return networkAction(fs, func(_ context.Context, n *record.Network) error {
+		file := fs.String("release", "", "let programs install only the release in this .update `FILE`, until another is named")
+		var keys update.Keys
+		releaseKeyFlag(fs, &keys)
+		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
 			params := n.Params()
 			params.ClientEffort = cmp.Or(clientEffort, params.ClientEffort)
 			params.NodeEffort = cmp.Or(nodeEffort, params.NodeEffort)
 			params.MinNodes = cmp.Or(minNodes, params.MinNodes)
 			params.MinRevision = cmp.Or(minRevision, params.MinRevision)
 			next, err := founding.Amend(n, params, parties.add, parties.remove)
+			if *file != "" && (err == nil || errors.Is(err, founding.ErrUnchanged)) {
+				err = nameRelease(ctx, n, &next, keys, *file)
+			}
 			if err != nil && !(*unchanged && errors.Is(err, founding.ErrUnchanged)) {
 				return err
 			}

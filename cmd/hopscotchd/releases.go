@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
 	"example.com/hopscotch/internal/server/releases"
 	"example.com/hopscotch/internal/update"
 )
@@ -64,6 +65,19 @@ func openRelease(ctx context.Context, keys update.Keys, path string) (*update.Fe
 	return f, r, nil
 }
 
+// nameRelease has an amendment name the release in a file.
+func nameRelease(ctx context.Context, n *record.Network, next *record.Roster, keys update.Keys, path string) error {
+	_, r, err := openRelease(ctx, keys, path)
+	if err != nil {
+		return err
+	}
+	next.NameRelease(r.Version(), r.Index())
+	if len(founding.Changes(n.Roster(), next)) == 0 {
+		return founding.ErrUnchanged
+	}
+	return n.Follows(*next)
+}
+
 var publishCommand = cli.Command{
 	Name:    "publish",
 	Arg:     "FILE",
@@ -91,12 +105,14 @@ this there too, with that server's --dir.`,
 			}
 			switch {
 			case err != nil:
+				return err
 			case cli.DirInUse(*dir):
 				fmt.Printf("Published %s.\n", r.Version())
 			default:
 				fmt.Printf("Stored %s, but the server is not running. It will offer that once it is started.\n", r.Version())
 			}
-			return err
+			fmt.Println(`Have the council name it, with "hopscotchd amend --release FILE". Once that has named a release, no other is copied or installed.`)
+			return nil
 		}
 	},
 }

@@ -54,6 +54,7 @@ type Fetcher struct {
 	good   string          // the name of the way that last worked
 	forged map[string]bool // those that have sent a false file
 
+	council    council
 	distrusted atomic.Bool
 	sheltered  atomic.Bool // see Discreet
 }
@@ -76,7 +77,7 @@ func (f *Fetcher) Discreet() *Fetcher {
 
 // HeldBack reports whether a Discreet fetcher's error is one that a direct way might have avoided.
 func (f *Fetcher) HeldBack(err error) bool {
-	return f.sheltered.Load() && (errors.Is(err, errCutOff) || errors.Is(err, errForged) || errors.Is(err, errNoAnswer))
+	return f.sheltered.Load() && (errors.Is(err, errCutOff) || errors.Is(err, errForged) || err == errNoAnswer || err == errWithheld)
 }
 
 // Newest returns the newest release that some servers offer, or nil if they answer and have none. It asks no more
@@ -141,7 +142,7 @@ func (f *Fetcher) Distrusted() bool { return f.distrusted.Load() }
 // nextToAsk returns the best ways that are not yet in asked, and adds them. A direct one never goes beside a hidden one.
 // It lists them anew, since asking a dormant client's relay opens the others that are hidden.
 func (f *Fetcher) nextToAsk(asked map[string]bool) (next []release.Way) {
-	for _, way := range f.Ways() {
+	for _, way := range f.ways() {
 		if !asked[way.Name] && (next == nil || len(next) < opinions(way) && way.Direct == next[0].Direct) {
 			next, asked[way.Name] = append(next, way), true
 		}
@@ -155,7 +156,7 @@ func (f *Fetcher) nextToAsk(asked map[string]bool) (next []release.Way) {
 func (f *Fetcher) OrEarlier(ctx context.Context, r *Release, have string, take func(*Release) error) (*Release, error) {
 	first := take(r)
 	for err := first; err != nil; err = take(r) {
-		if !errors.Is(err, errCutOff) && err != errForged {
+		if !errors.Is(err, errCutOff) && err != errForged && err != errUnnamed {
 			return nil, err
 		}
 		r, _ = f.newestBefore(ctx, have, r, true)
@@ -171,7 +172,14 @@ func (f *Fetcher) head(ctx context.Context, way release.Way) (*Release, error) {
 	if err != nil || len(head) == 0 {
 		return nil, err
 	}
-	return f.Keys.Verify(head)
+	r, err := f.Keys.Verify(head)
+	if err == nil && !f.permits(r) {
+		if r.After(f.named()) {
+			f.council.unnamed.Store(r)
+		}
+		return nil, nil
+	}
+	return r, err
 }
 
 // read appends the rest of a file to its start. With an error it returns what it has so far.
@@ -256,7 +264,7 @@ func (f *Fetcher) note(way release.Way, err error) {
 
 // usable returns the ways that have not lied. The last to have worked comes before the others that are as direct.
 func (f *Fetcher) usable() []release.Way {
-	ways := slices.Clone(f.Ways())
+	ways := slices.Clone(f.ways())
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	ways = slices.DeleteFunc(ways, func(w release.Way) bool { return f.forged[w.Name] })

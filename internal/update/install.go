@@ -142,6 +142,10 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	if t.inUse() && !r.After(t.Version) || !r.After(named) {
 		return nil
 	}
+	f.ways()
+	if !f.permits(r) { // It may have been heard of before the council's word.
+		return errUnnamed
+	}
 	builds, err := f.Builds(ctx, r, shop)
 	if err != nil {
 		return err
@@ -158,6 +162,9 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	program, err := f.Program(ctx, builds[i], shop, progress)
 	if err != nil {
 		return err
+	}
+	if !f.permits(r) { // No way may have been open at first.
+		return errUnnamed
 	}
 	old, err := os.Stat(p.Path)
 	if err != nil {

@@ -509,3 +509,34 @@ func TestAReleaseThatDoesNotFitLeavesAServersDiskAsItWas(t *testing.T) {
 		return piece, nil
 	}))
 }
+
+func TestOnlyTheReleaseThatTheCouncilNamesIsInstalledAndNoServerCanHideIt(t *testing.T) {
+	genuine := releaseOf("v2.0.0")
+	named := release.Named{Version: "v2.0.0", Index: verify(t, genuine).index}
+	for name, stolen := range map[string]updatetest.Files{
+		"a later version": releaseOf("v9.0.0"), "an earlier one": releaseOf("v1.5.0"), "none": {},
+		"other code":     updatetest.Release("v2.0.0", build, append(script("v2.0.0"), "a thief's"...), publisher),
+		"another number": updatetest.Release("v9.0.0", build, script("v2.0.0"), publisher),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hostile, honest := stolen.Way("portal"), genuine.Way("gateway")
+			hostile.Named, honest.Named, honest.Direct = named, named, true
+			relay := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(hostile).Ways, Spread: time.Hour}
+			relay.Restart = func() { t.Errorf("a relay installed %s", name) }
+			w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: relay.TooOld, Ways: fetcher(hostile, honest).Ways}
+			check(t, memory(w.Dir).put(release.Head, stolen[release.Head])) // from before the council's word
+			if len(stolen) > 0 && w.Program.Install(t.Context(), fetcher(hostile), verify(t, stolen), nil) != errUnnamed {
+				t.Errorf("it took %s", name)
+			}
+			defer run(t, relay)()
+			defer run(t, w)()
+			time.Sleep(2 * time.Hour)
+			w.says(t, "v2.0.0 is available")
+			w.Press(installButton, "")
+			w.says(t, directButton)
+			w.Press(directButton, "")
+			w.says(t, "v2.0.0 is installed")
+			w.Program.is(t, script("v2.0.0"))
+		})
+	}
+}

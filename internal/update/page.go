@@ -1,6 +1,8 @@
 package update
 
 import (
+	"cmp"
+
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/phrase"
@@ -29,8 +31,8 @@ func (w *Watcher) Sections(l phrase.Language) []statuspage.Section {
 	case s.cancel != nil:
 		say(l.Say("Downloading the update: %d%%. You can go on using Hopscotch.", s.percent))
 		offer(cancelButton, l.Say("Stop the download"))
-	case s.newest != nil:
-		say(l.Say("Version %s is available, and you have %s. It is signed by the same publisher, and comes through Hopscotch's own network.", s.newest.version, w.Program.Version))
+	case s.newest != nil || s.named != "":
+		say(l.Say("Version %s is available, and you have %s. It is signed by the same publisher, and comes through Hopscotch's own network.", cmp.Or(s.newest.Version(), s.named), w.Program.Version))
 		offer(installButton, l.Say("Install the update"))
 		if s.obstacle != nil {
 			say(l.Say("It cannot be installed from here: %s.", l.Repeat(s.obstacle.Error())))

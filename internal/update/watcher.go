@@ -46,6 +46,7 @@ type Watcher struct {
 // state is all that the page shows.
 type state struct {
 	newest    *Release // nil unless it is newer than the program
+	named     string   // a newer version that the council has named, whether or not a server offers it
 	installed string   // a newer version that is used from the next start
 	setback   string   // one that has been tried, and has failed
 	obstacle  error    // to replacing the program
@@ -82,6 +83,12 @@ func Quote(dir string) string {
 // Find returns the newer of the release that f offers and a known one, which may be nil. It returns nil unless that is newer than p.
 func (p Program) Find(ctx context.Context, f *Fetcher, known *Release, insist bool) (*Release, error) {
 	r, err := f.Newest(ctx, p.Version, insist)
+	if known != nil && !f.permits(known) {
+		known = nil
+	}
+	if err == nil && known == nil && !r.After(p.Version) {
+		return nil, f.Lacks(p.Version)
+	}
 	if err != nil || !r.After(p.Version) || known.After(r.version) {
 		return known, err
 	}
@@ -143,9 +150,10 @@ func (w *Watcher) Run(ctx context.Context) {
 		}
 		r, err := w.Program.Find(ctx, f, nil, false)
 		tried, retry = time.Now(), scale(min(2*retry, tooOldEvery))
-		if err != nil {
+		if err != nil && err != errUnnamed && err != errWithheld {
 			continue
 		}
+		w.heed(f)
 		answered, retry, again, soon = tried, scale(tryEvery), scale(lookEvery), scale(tooOldEvery)
 		worked.Store(true)
 		if !w.Program.away {
@@ -181,6 +189,23 @@ func (w *Watcher) refresh() {
 	})
 }
 
+// heed forgets a release that the council has not named, and notes one that it has.
+func (w *Watcher) heed(f *Fetcher) {
+	known := w.Program.Known(w.Dir)
+	if known != nil && !f.permits(known) {
+		w.Program.remove(memory(w.Dir).path(release.Head))
+	}
+	w.change(func(s *state) {
+		if s.newest != nil && !f.permits(s.newest) {
+			s.newest = nil
+		}
+		s.named = ""
+		if f.Lacks(w.Program.Version) == errWithheld {
+			s.named = f.named()
+		}
+	})
+}
+
 // learn takes a release that is newer than the program, or nil.
 func (w *Watcher) learn(r *Release) {
 	if !r.After(w.snapshot().newest.Version()) {
@@ -203,7 +228,8 @@ func (w *Watcher) install(ctx context.Context) {
 		f = f.Discreet()
 	}
 	w.change(func(s *state) { s.cancel, s.percent, s.err = cancel, 0, nil })
-	r, err := w.Program.Find(ctx, f, w.snapshot().newest, w.TooOld())
+	r, err := w.Program.Find(ctx, f, w.snapshot().newest, w.TooOld() || w.snapshot().directly)
+	w.heed(f)
 	w.learn(r)
 	if r == nil {
 		err = cmp.Or(err, errNoneYet)

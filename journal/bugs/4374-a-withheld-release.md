@@ -11,4 +11,4 @@ Three servers are asked through the tunnel. The page reads the disk again every 
 
 **Tests.** `TestTwoServersCannotHideARelease`, `TestAReleaseThatWasSeenIsRememberedButDoesNotHoldBackTheOneThatIsOffered`, `TestThePageFollowsTheDisk`. The second replaces a test that required the stall.
 
-**Cost.** One more request to a gateway for each client, twice a day. A portal that closes the way to the gateways too can still hide a release, until the council names it.
+**Cost.** One more request to a gateway for each client, twice a day. A portal that closes the way to the gateways too can still hide a release, unless [the council has named it](../4921-the-council-names-the-release.md).

@@ -37,6 +37,11 @@ func (c *Client) ReleaseWays() func() []release.Way {
 		c.mu.Lock()
 		servers, view, onRelay, held := c.servers, c.view, c.onRelay(), c.wallet.Pass
 		c.mu.Unlock()
+		defer func() {
+			for i := 0; servers != nil && i < len(ways); i++ {
+				ways[i].Named = servers.Network().Release()
+			}
+		}()
 		if servers == nil || !c.isStarted() { // A running client judges its link, and keeps its fronts up to date.
 			for i, front := range linkedFronts(c.cfg.Link) {
 				ways = append(ways, byFront(fmt.Sprint("the link's front ", i+1), front, gatewayhttp.NewCensored, c.cfg.Link.Passed()))

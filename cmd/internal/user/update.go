@@ -20,6 +20,8 @@ import (
 // self is found as the program starts, since an update moves its file.
 var self = update.Running(cli.Version())
 
+const askDirectly = "only your relay was used; if you stop the client first, gateways are asked directly, and see your address"
+
 var updateCommand = cli.Command{
 	Name:    "update",
 	Arg:     "[LINK|FILE]",
@@ -59,6 +61,8 @@ watches it then, and takes over again if it fails before it has shown that it wo
 			}
 			r, err := self.Find(ctx, f, known, tooOld)
 			switch {
+			case r == nil && f.HeldBack(err):
+				return fmt.Errorf("%w: %s", err, askDirectly)
 			case r == nil && err != nil:
 				return err
 			case r == nil && tooOld:
@@ -76,7 +80,7 @@ watches it then, and takes over again if it fails before it has shown that it wo
 				sometimes.Do(func() { fmt.Fprintf(os.Stderr, "Downloading: %d%%\n", 100*done/of) })
 			})
 			if f.HeldBack(err) {
-				return fmt.Errorf("this version was kept, since your relay's portal did not give all of the release: try again later, or stop the client first, so that gateways are asked directly and see your address: %w", err)
+				return fmt.Errorf("this version was kept: %w: %s", err, askDirectly)
 			} else if err != nil {
 				return fmt.Errorf("this version was kept: %w", err)
 			}

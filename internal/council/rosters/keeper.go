@@ -75,6 +75,7 @@ func (k *Keeper) readOperatorFiles() {
 // CheckRevision returns an error if a roster names other rules than this program's.
 // They change how blocks are applied, so this program must not vote under it.
 func CheckRevision(r *record.Roster) error {
+	r, _ = r.WithoutRelease()
 	if r.HasRetiredRules() {
 		return fmt.Errorf("roster %d has rules that this hopscotchd no longer follows: go back to the version of protocol revision 2, and pass any amendment with it first", r.Version)
 	}

@@ -74,12 +74,19 @@ func Open(answer []byte) ([]byte, error) {
 	return answer[1:], nil
 }
 
+// Named is the release that a network's council has approved. It is zero if that has approved none.
+type Named struct {
+	Version string
+	Index   Name
+}
+
 // A Way leads to a server that may have a release.
 type Way struct {
 	Name string // such as "gateway 2". It has no address
 	// Direct says that the server sees the caller's address, or that the way uses up a lifeline's allowance.
 	// It is then used only if the person has asked, or their program is too old.
 	Direct bool
+	Named  Named                                      // by the caller's own roster, and never by the server
 	Piece  uint32                                     // the most to ask for at once
 	Get    func(context.Context, Ask) ([]byte, error) `json:"-"`
 }

@@ -332,6 +332,10 @@ func Describe(r *record.Roster) (lines []string) {
 	if r.Whole != nil {
 		lines = append(lines, fmt.Sprintf("it lost nothing up to block %d, and takes the vouchers of the eras %v", r.Whole.Height, r.Whole.Eras))
 	}
+	r, named := r.WithoutRelease()
+	if named.Version != "" {
+		lines = append(lines, fmt.Sprintf("programs may install the release %+q, whose index has the SHA-256 %x", named.Version, named.Index))
+	}
 	if r.HasRetiredRules() {
 		lines = append(lines, "the council follows rules that this version no longer has")
 	} else if r.Extension != record.Rules {

@@ -46,6 +46,7 @@ const (
 var (
 	errRefused    = errors.New("it cannot tell whether there is a newer release, since the gateways are too busy to say: run \"hopscotchd publish\" here if there is")
 	errDistrusted = errors.New("a release has been published that is signed by no key that this server trusts, so it does not offer that: check its --release-key")
+	errUnnamed    = errors.New(`the gateways offer another release than the roster names: see "hopscotchd show", and then publish that one, or amend the roster with --release`)
 	errUnread     = errors.New("it cannot read its release from the disk")
 )
 
@@ -156,7 +157,9 @@ func (s *Store) copyNewer(ctx context.Context, network *record.Network, signer r
 		c := gatewayhttp.NewForServer(gateways[i], dial)
 		defer c.Close()
 		request := func(a release.Ask) []byte { return sign(network, signer, gateways[i].Key, a) }
-		ways = append(ways, c.SignedReleaseWay(fmt.Sprint("gateway ", i+1), false, request))
+		way := c.SignedReleaseWay(fmt.Sprint("gateway ", i+1), false, request)
+		way.Named = network.Release()
+		ways = append(ways, way)
 	}
 	return s.copyFrom(ctx, ways)
 }
@@ -179,6 +182,9 @@ func (s *Store) copyFrom(ctx context.Context, ways []release.Way) error {
 	if !r.After(held.Version()) {
 		if f.Distrusted() {
 			return errDistrusted
+		}
+		if unanswered == nil && f.Lacks(held.Version()) != nil {
+			return errUnnamed
 		}
 		if held == nil || time.Since(s.stocked) < mendEvery {
 			return nil
