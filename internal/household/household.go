@@ -8,6 +8,7 @@ package household
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"net"
 	"net/netip"
@@ -19,7 +20,7 @@ import (
 	"example.com/hopscotch/internal/proxy"
 )
 
-// MaxDevices leaves each a dozen connections when all are busy.
+// MaxDevices leaves each over a dozen connections when all are busy.
 const MaxDevices = 16
 
 var (
@@ -31,10 +32,12 @@ var (
 // A House has the devices. It is safe for concurrent use, and must be the only one that uses its file.
 type House struct {
 	file     string
-	networks func() []Network
+	networks survey
+	places   *places
 
 	mu      sync.Mutex
 	saved   register
+	unsaved bool    // the file lags behind that, and is written again while Serve runs
 	damage  error   // why the file could not be read. It is then never written
 	config  *Config // nil unless Serve is running
 	hub     *hub    // nil unless there is also a device
@@ -53,9 +56,18 @@ type Config struct {
 
 // Open reads the file, which need not exist. If it is damaged no device is carried, and every call says so.
 func Open(file string) *House {
-	h := &House{file: file, networks: homeNetworks}
+	h := &House{file: file, networks: survey{look: homeNetworks}, places: newPlaces()}
 	h.saved, h.damage = load(file)
+	h.unsaved = h.saved.checkStamps(file)
+	h.catchUp()
 	return h
+}
+
+// Share returns the tunnel as this machine's own programs should use it, so that they and the devices leave each other connections.
+func (h *House) Share(tunnel proxy.DialFunc) proxy.DialFunc {
+	return func(ctx context.Context, network, target string) (net.Conn, error) {
+		return h.places.dial(ctx, tunnel, machine, network, target)
+	}
 }
 
 // networkCheck is how often the machine's addresses are looked at.
@@ -67,7 +79,9 @@ func (h *House) Serve(ctx context.Context, cfg Config) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.config = cfg
+		h.noteAllowance()
 		h.reconcile()
+		h.catchUp()
 	}
 	defer serve(nil)
 	for serve(&cfg); host.Sleep(ctx, networkCheck); {
@@ -75,9 +89,37 @@ func (h *House) Serve(ctx context.Context, cfg Config) {
 	}
 }
 
+// noteAllowance is called with the lock held.
+func (h *House) noteAllowance() {
+	if h.config == nil {
+		return
+	}
+	before := h.saved.Lifeline
+	h.saved.Lifeline = before.with(h.config.LifelineLeft())
+	h.unsaved = h.unsaved || h.saved.Lifeline != before && len(h.saved.Devices) > 0
+}
+
+// catchUp tries again to save what a full disk has refused. It is called with the lock held.
+func (h *House) catchUp() {
+	if h.unsaved {
+		h.commit(h.saved)
+	}
+}
+
+// commit saves a register, and with it every removal so far. It is called with the lock held.
+func (h *House) commit(next register) error {
+	next = next.without(func(e entry) bool { return e.standing == barred })
+	if err := next.save(h.file); err != nil {
+		return err
+	}
+	h.saved, h.unsaved = next, false
+	return nil
+}
+
 // reconcile makes what is running agree with what is saved. It is called with the lock held.
 func (h *House) reconcile() {
-	carried := slices.DeleteFunc(slices.Clone(h.saved.Devices), func(e entry) bool { return e.barred })
+	carried := h.saved.without(func(e entry) bool { return e.standing != admitted }).Devices
+	h.places.share(h.config != nil && len(carried) > 0)
 	if h.config == nil || len(carried) == 0 {
 		if h.hub != nil {
 			h.hub.close()
@@ -86,9 +128,10 @@ func (h *House) reconcile() {
 		return
 	}
 	if h.hub == nil {
-		h.hub = newHub(h.saved.Key, h.saved.Port, *h.config)
+		h.hub = newHub(h.saved.Key, h.saved.Port, *h.config, &h.networks, h.places)
 	}
-	wanted := slices.DeleteFunc(h.networks(), func(n Network) bool {
+	h.hub.ration.whole.Store(h.saved.Lifeline.Bytes)
+	wanted := slices.DeleteFunc(slices.Clone(h.networks.fresh()), func(n Network) bool {
 		return !slices.ContainsFunc(carried, func(e entry) bool { return e.At == n.Own() })
 	})
 	h.trouble = errors.Join(h.hub.carry(carried), h.hub.listen(wanted))
@@ -133,20 +176,20 @@ func (h *House) Renew(name, at string) (Card, error) {
 
 // issue puts a device with a new key at index i. Unless at says otherwise, it is on the network of the last of earlier that is still there.
 func (h *House) issue(i int, name, at string, earlier []entry) (Card, error) {
-	network, err := choose(h.networks(), at, earlier)
+	network, err := choose(h.networks.fresh(), at, earlier)
 	if err != nil {
 		return Card{}, err
 	}
 	next, card := h.saved.with(i, name, network.Own())
-	if err := next.save(h.file); err != nil {
+	if err := h.commit(next); err != nil {
 		return Card{}, failure("cannot save the list of devices", err)
 	}
-	h.saved = next
 	h.reconcile()
 	return card, nil
 }
 
-// Remove cuts a device off, and forgets it. If that cannot be saved, it is cut off only for as long as this House lasts.
+// Remove cuts a device off, and forgets it. That needs no room on the disk, and is durable when it returns nil.
+// If the disk takes no change at all, the device stays in the list, and is forgotten as soon as it does.
 func (h *House) Remove(name string) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -154,14 +197,40 @@ func (h *House) Remove(name string) error {
 	if err != nil {
 		return err
 	}
-	h.saved.Devices[i].barred = true
+	gone := h.saved.Devices[i].Key
+	h.saved.Devices[i].standing, h.unsaved = barred, true
 	h.reconcile() // A slow disk does not delay this.
-	next := h.saved.without(i)
-	if err := next.save(h.file); err != nil {
-		return failure("the device can connect again when Hopscotch next starts, since its removal could not be saved", err)
+	unstamped := host.RemoveStamp(stampFile(h.file, gone)) == nil
+	if err := h.commit(h.saved); err != nil && !unstamped {
+		return failure(notYetRemoved, err)
 	}
-	h.saved = next
+	h.saved = h.saved.without(func(e entry) bool { return e.Key == gone })
 	return nil
+}
+
+const notYetRemoved = "the device can connect again when Hopscotch next starts, since its removal could not be saved"
+
+// Confirm lets in a device from a list that is a copy.
+func (h *House) Confirm(name string) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i, err := h.find(name)
+	if err != nil || h.saved.Devices[i].standing != doubted {
+		return err
+	}
+	if err := host.Stamp(stampFile(h.file, h.saved.Devices[i].Key)); err != nil {
+		return failure("cannot save the list of devices", err)
+	}
+	h.saved.Devices[i].standing = admitted
+	h.reconcile()
+	return nil
+}
+
+// Serving reports whether Serve is running.
+func (h *House) Serving() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.config != nil
 }
 
 func (h *House) find(name string) (int, error) {
@@ -182,6 +251,10 @@ type Device struct {
 	Endpoint netip.AddrPort `json:"endpoint"`
 	// Stranded says that this machine no longer has the address in the device's card.
 	Stranded bool `json:"stranded,omitempty"`
+	// Unconfirmed says that it is not carried, since it comes from a copy of the list, and may have been removed since.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Removing says that it is cut off, but that the disk does not have that yet.
+	Removing bool `json:"removing,omitempty"`
 
 	LastSeen    time.Time `json:"last_seen,omitzero"`
 	Received    int64     `json:"received_bytes"`
@@ -199,9 +272,15 @@ func (h *House) List() ([]Device, error) {
 	if len(h.saved.Devices) == 0 {
 		return devices, h.damage
 	}
-	networks := h.networks()
+	networks := h.networks.fresh()
+	var handshakes map[string]time.Time
+	if h.hub != nil {
+		handshakes = h.hub.handshakes()
+	}
 	for _, e := range h.saved.Devices {
 		d := Device{Name: e.Name, ID: e.Key.id(), Endpoint: netip.AddrPortFrom(e.At, h.saved.Port)}
+		d.LastSeen = handshakes[hex.EncodeToString(e.Key[:])]
+		d.Unconfirmed, d.Removing = e.standing == doubted, e.standing == barred
 		d.Stranded = !slices.ContainsFunc(networks, func(n Network) bool { return n.Own() == e.At })
 		if h.hub != nil && h.hub.members[e.Key] != nil {
 			h.hub.members[e.Key].describe(&d)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ type Client interface {
 	LastInvitation() (link string)
 }
 
-// A Part adds to the page for as long as a client runs. Its methods may be called at the same time, and must return promptly.
+// A Part adds to the page. Its methods may be called at the same time, and must return promptly.
 type Part interface {
 	// Sections returns what to show now, if anything. It is called several times a second.
 	Sections(l phrase.Language) []statuspage.Section
@@ -38,12 +39,23 @@ type Choice struct {
 	OverDNS bool
 }
 
+// An Origin is what the program knows without a link from the person.
+type Origin struct {
+	Network    string // in hexadecimal, or empty
+	Handed     bool   // that came with the program, and has never been reached
+	PublicLink string // to that network, if it came with the program and the person now uses a private relay
+}
+
 // A Panel is safe for concurrent use.
 type Panel struct {
 	// Run runs a client and its proxy until ctx ends. It calls started once both exist.
 	Run  func(ctx context.Context, c Choice, started func(c Client, proxy string, parts ...Part)) error
 	Quit func()
 	Now  func() time.Time
+	// Origin, if not nil, is called several times a second.
+	Origin func() Origin
+	// Lasting parts are on the page whether or not a client runs, after the client's own.
+	Lasting []Part
 
 	pressing sync.Mutex // Buttons take effect in turn.
 	running  *task
@@ -76,6 +88,7 @@ const (
 	showAgain  = "again"
 	dismiss    = "dismiss"
 	quit       = "quit"
+	goPublic   = "public"
 )
 
 // Press does what a form asks. A button of a page that is out of date, or one that is pressed twice, does nothing.
@@ -90,6 +103,8 @@ func (p *Panel) Press(form url.Values) {
 		p.connect(Choice{Link: strings.TrimSpace(form.Get("text"))})
 	case button == overDNS && s.client != nil && s.client.Status().OfferDNS:
 		p.connect(Choice{Link: s.link, OverDNS: true})
+	case button == goPublic && s.client == nil:
+		p.connect(Choice{Link: p.origin().PublicLink})
 	case button == disconnect && s.client != nil:
 		if s.client.Status().Phase == client.Connected { // The link has done its work, and may be a secret.
 			p.update(func() { p.link = "" })
@@ -100,7 +115,7 @@ func (p *Panel) Press(form url.Values) {
 	case button == cancel:
 		p.inviting.stop()
 	case button == showAgain && s.client != nil:
-		p.update(func() { p.invitation = newInvitation(s.client.LastInvitation(), true) })
+		p.update(func() { p.invitation, p.err = newInvitation(s.client.LastInvitation(), true), nil })
 	case button == dismiss:
 		p.update(func() { p.invitation = invitation{} })
 	case button == quit:
@@ -113,10 +128,17 @@ func (p *Panel) Press(form url.Values) {
 
 func (p *Panel) pressParts(parts []Part, form url.Values) {
 	var err error
-	for _, part := range parts {
+	for _, part := range slices.Concat(parts, p.Lasting) {
 		err = cmp.Or(err, part.Press(form.Get("do"), strings.TrimSpace(form.Get("text"))))
 	}
 	p.update(func() { p.err = err })
+}
+
+func (p *Panel) origin() Origin {
+	if p.Origin == nil {
+		return Origin{}
+	}
+	return p.Origin()
 }
 
 // Watch returns the panel of a client that a command has started. It has only its parts' buttons.
@@ -142,7 +164,7 @@ func (p *Panel) connect(c Choice) {
 	p.disconnect()
 	network := ""
 	if link, err := record.ParseUserLink(c.Link); err == nil {
-		network = link.Network.String()[:32]
+		network = link.Network.String()
 	}
 	p.update(func() { p.link, p.network, p.err = c.Link, network, nil })
 	started := make(chan struct{})

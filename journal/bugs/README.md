@@ -383,6 +383,19 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (narrowed, open).
 - [872](872-a-narrow-route-for-ipv6.md) Bug 372: a client with a narrow route for IPv6 claims to have none.
 
+## The user's machine, from 259a0610 on
+
+- [4500](4500-one-click-ended-a-key.md) One click ended a phone's key (and 4501). The devices vanished while disconnected (4503), and errors were far from their buttons (4506).
+- [4302](4302-wireguard-on-a-strangers-network.md) WireGuard was sent on a stranger's network, and a cable beside the wifi took the phones offline (4104, 4304).
+- [4380](4380-a-removed-phone-came-back.md) A removed phone came back, after a full disk or from a backup.
+- [4101](4101-a-listed-name-led-home.md) A listed name led the protected browser to the machine's own ports.
+- [4102](4102-the-browser-left-its-cache.md) Chromium left a dated cache of each window, and under one policy the pages (and 4305).
+- [4100](4100-one-pool-of-connections.md) One phone took every connection; a restart gave away the lifeline's last quarter (4107); keep-alives stopped the other phones (3160).
+- [4376](4376-a-handed-out-link.md) A handed-out file connected unasked, ignored a newer one (4105), and hid its link from `doctor` (4106).
+- [4502](4502-what-the-page-said.md) "You can browse" while nothing loaded, and other untrue or missing words.
+- [2461](2461-tun-opened-in-plain-use.md) `--tun` opened the machine at a shutdown, in a boot script (4381), and for a new interface (4382).
+- [4960](4960-what-is-left-on-the-users-machine.md) Why 2141, 1779, 2460, 4383, 4385 and 4403 are still open.
+
 ## Bugs found from ec0de8b0 on
 
 - [1201](1201-a-standby-succeeded-in-its-own-home.md) a standby succeeded in its own home, and no snapshot would load.
@@ -715,3 +728,8 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4255](4255-late-handshakes-froze-a-client.md) Late handshakes froze a client for good.
 - [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
 - [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
+- [4700](4700-a-mended-clock-moved-the-time.md) A slow clock that was mended by hand put the network's time ahead by its whole error.
+- [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
+- [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
+- [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
+- [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
