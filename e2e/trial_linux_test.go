@@ -247,3 +247,22 @@ func TestAStolenKeyAndAGatewayInstallNothingOnceTheCouncilNamesARelease(t *testi
 	})
 	isVersion(t, relay.program, "v1.0.0")
 }
+
+func TestAVersionOnTrialGetsTheSignalThatWasSent(t *testing.T) {
+	p := thePublisher(t)
+	t.Parallel()
+	program, dir := p.install(t, "v1.0.0"), t.TempDir()
+	release := p.flawed(t, "v2.0.0", `for s in INT TERM HUP; do trap "echo got $s; exit" $s; done
+		printf '1\000' 1<>"$HOPSCOTCH_PULSE"; echo started; for i in $(seq 1200); do sleep 0.1; done`)
+	said, err := exec.Command(program, "update", release).CombinedOutput()
+	check(t, errors.Join(err, contains(said, "Installed")))
+	for name, signal := range map[string]syscall.Signal{"INT": syscall.SIGINT, "TERM": syscall.SIGTERM, "HUP": syscall.SIGHUP} {
+		log := filepath.Join(dir, name)
+		keeper := spawn(t, log, nil, "env", "--default-signal", program, "relay", "--dir", dir)
+		eventually(t, "it has started", func() error { return contains(read(t, log), "started") })
+		check(t, keeper.Process.Signal(signal))
+		<-keeper.exited
+		check(t, contains(read(t, log), "got "+name))
+		isVersion(t, program, "v2.0.0") // That was no failure.
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -69,6 +68,8 @@ type Keeper struct {
 	Prepare func() error
 	// Start starts the child, with one more variable in its environment.
 	Start func(program, variable string) (*exec.Cmd, error)
+	// Stop asks it to end.
+	Stop func(*os.Process)
 	// Clean reports whether a child that ended so had been asked to.
 	Clean func(*os.ProcessState) bool
 
@@ -160,9 +161,7 @@ func (p Program) watch(ctx context.Context, k Keeper, version string) (_ Verdict
 		select {
 		case <-stop:
 			stop, k.Patience = nil, min(k.Patience, silence+stopPatience)
-			if runtime.GOOS != "windows" { // There the console has told both.
-				child.Process.Signal(syscall.SIGTERM)
-			}
+			k.Stop(child.Process)
 		case ended := <-done:
 			beaten, _ := pulse.read()
 			return judge(ended, ctx.Err() != nil || k.Clean(ended), sound > 0 || beaten, silence)

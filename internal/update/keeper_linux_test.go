@@ -29,6 +29,7 @@ func keep(ctx context.Context, p Program, patience time.Duration) Verdict {
 	v := p.Keep(ctx, Keeper{
 		Patience: patience, Probation: 60 * time.Millisecond, beatEvery: 20 * time.Millisecond,
 		Prepare: func() error { return nil }, Clean: func(*os.ProcessState) bool { return false },
+		Stop: func(child *os.Process) { child.Signal(syscall.SIGTERM) },
 		Start: func(program, variable string) (*exec.Cmd, error) {
 			child := exec.Command("/bin/sh", program, "role")
 			child.Env = append(os.Environ(), variable)

@@ -13,12 +13,14 @@ func ownedLike(file, other os.FileInfo) bool {
 	return int(owner) == os.Geteuid() || owner == other.Sys().(*syscall.Stat_t).Uid
 }
 
-// copyOwner gives a file that root has made the owner of another.
+// copyOwner gives a file another's group and, if root runs it, that one's owner.
 func copyOwner(from, to string) error {
 	var old syscall.Stat_t
 	err := syscall.Stat(from, &old)
 	if err == nil && os.Geteuid() == 0 && old.Uid+old.Gid != 0 {
 		err = os.Lchown(to, int(old.Uid), int(old.Gid))
+	} else if err == nil {
+		os.Lchown(to, -1, int(old.Gid)) // That works if the user is in the group, whose other members may need to run it.
 	}
 	return err
 }

@@ -11,7 +11,7 @@ const capabilities = "security.capability"
 // checkPrivileges tries copyPrivileges on a scratch folder.
 func checkPrivileges(program, scratch string) error {
 	if copyPrivileges(program, scratch) != nil {
-		return errReadOnly
+		return errors.New(`the program has rights from setcap, which only root can give its successor, so run "hopscotch update" as root`)
 	}
 	return nil
 }

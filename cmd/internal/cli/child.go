@@ -36,9 +36,10 @@ func StartChild(program, variable string) (*exec.Cmd, error) {
 	runtime.LockOSThread() // Linux ends the child with the thread that started it.
 	child := again(program, variable, fmt.Sprint(keeperEnv, "=", os.Getpid()))
 	child.SysProcAttr = diesWithParent()
+	catchHangups()
 	err := child.Start()
 	if err == nil {
-		passHangups(child.Process)
+		go passHangups(child.Process)
 	}
 	return child, err
 }
@@ -48,17 +49,32 @@ var (
 	hungUp        atomic.Bool
 )
 
-func passHangups(child *os.Process) {
-	if signal.Ignored(syscall.SIGHUP) { // under nohup
-		return
+func catchHangups() {
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		signal.Notify(childsHangups, syscall.SIGHUP)
 	}
-	signal.Notify(childsHangups, syscall.SIGHUP)
-	go func() {
-		for hangup := range childsHangups {
-			hungUp.Store(true)
-			child.Signal(hangup)
-		}
-	}()
+}
+
+// passHangups returns after ForgetChild.
+func passHangups(child *os.Process) {
+	for hangup := range childsHangups {
+		hungUp.Store(true)
+		child.Signal(hangup)
+	}
+}
+
+// interrupts has a signal if this process has had Ctrl-C.
+var interrupts = make(chan os.Signal, 1)
+
+// StopChild passes on the signal that has stopped this process, since --tun lets the machine online after only one of them.
+// On Windows it does nothing, and the console has told both.
+func StopChild(child *os.Process) {
+	signal.Stop(interrupts) // One that has come is in the channel when this returns.
+	if len(interrupts) > 0 {
+		child.Signal(os.Interrupt)
+	} else {
+		child.Signal(syscall.SIGTERM)
+	}
 }
 
 // ForgetChild is for a keeper that goes on to run the role itself.
@@ -99,7 +115,7 @@ func Follow(ctx context.Context, child *os.Process, done <-chan *os.ProcessState
 }
 
 func follow(ctx context.Context, child *os.Process, done <-chan *os.ProcessState, program string) (status int) {
-	context.AfterFunc(ctx, func() { child.Signal(syscall.SIGTERM) })
+	context.AfterFunc(ctx, func() { StopChild(child) })
 	return EndLike(<-done, program)
 }
 
@@ -111,7 +127,8 @@ func resumeFollowing(ctx context.Context) (status int, followed bool) {
 		return 0, false
 	}
 	restart.settings = takeSettings()
-	passHangups(child)
+	catchHangups()
+	go passHangups(child)
 	done := make(chan *os.ProcessState, 1)
 	go func() {
 		ended, _ := child.Wait()

@@ -59,7 +59,11 @@ func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 func (p Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	if keeper == 0 {
-		context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+		signal.Notify(interrupts, os.Interrupt)
+		context.AfterFunc(ctx, func() { // A second signal ends the process at once.
+			signal.Stop(interrupts)
+			stop()
+		})
 	} else {
 		go endWithKeeper() // That passes on a signal which a terminal or systemd has sent to both.
 	}

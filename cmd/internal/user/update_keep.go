@@ -66,7 +66,10 @@ func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (stat
 }
 
 func keeperOf(role, dir string, fs *cli.Flags) update.Keeper {
-	k := update.Keeper{Patience: clientPatience, Probation: clientProbation, Prepare: func() error { return copyWallet(dir) }, Start: cli.StartChild, Clean: cli.AskedToEnd}
+	k := update.Keeper{
+		Patience: clientPatience, Probation: clientProbation,
+		Prepare: func() error { return copyWallet(dir) }, Start: cli.StartChild, Stop: cli.StopChild, Clean: cli.AskedToEnd,
+	}
 	if role == "relay" { // A short spread shortens all waits.
 		spread, _ := time.ParseDuration(fs.Lookup("auto-update-within").Value.String())
 		k.Patience, k.Probation = min(relayPatience, max(clientPatience, spread/4)), min(relayProbation, spread/4)
