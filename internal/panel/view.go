@@ -63,8 +63,8 @@ func (s state) idlePage(l phrase.Language, origin Origin) statuspage.Page {
 
 func (s state) runningPage(l phrase.Language, now time.Time, origin Origin) statuspage.Page {
 	status := s.client.Status()
-	offerDNS := status.OfferDNS
-	status.OfferDNS = false // Here a button takes the place of the flag.
+	offerDNS, offerPlain := status.OfferDNS, status.OfferWithoutTLS
+	status.OfferDNS, status.OfferWithoutTLS = false, false // Here buttons take the place of the flags.
 	page := progress.Page(l, status, s.proxy, now)
 	if network := cmp.Or(s.network, origin.Network); network != "" { // A link to a network that the censor runs passes every other check.
 		page.Figures = slices.Insert(page.Figures, 0, statuspage.Figure{
@@ -86,6 +86,12 @@ func (s state) runningPage(l phrase.Language, now time.Time, origin Origin) stat
 		page.Sections = append(page.Sections, statuspage.Section{
 			ID: overDNS, Mood: statuspage.Waiting, Text: []string{progress.RiskOfDNS(l)},
 			Buttons: []statuspage.Button{{Name: overDNS, Label: l.Say("Accept the risk, and ask through DNS")}},
+		})
+	}
+	if offerPlain {
+		page.Sections = append(page.Sections, statuspage.Section{
+			ID: withoutTLS, Mood: statuspage.Waiting, Text: []string{progress.RiskWithoutTLS(l)},
+			Buttons: []statuspage.Button{{Name: withoutTLS, Label: l.Say("Accept the risk, and connect without TLS")}},
 		})
 	}
 	return page

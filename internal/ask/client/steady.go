@@ -77,6 +77,9 @@ func (e Evidence) steadyFor(failures []failure) (d time.Duration) {
 	if e.Relay.OverUDP && !e.Relay.Gained.IsZero() {
 		d += paths.LongStall / 2 // At its cap on rate it takes several turns over each stage.
 	}
+	if !e.Relay.Gained.IsZero() {
+		d += 2 * e.Relay.Lag // On tls it takes two flights to get further.
+	}
 	return d
 }
 
@@ -136,7 +139,7 @@ func (e Evidence) failures() (list []failure) {
 		}
 		switch {
 		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
-		case !counts(a), a.Tried == machine.Never:
+		case !counts(a), a.Tried == machine.Never, a.Began.Before(e.Unfit):
 		case a.How.Stalled() && a.Ended.Sub(a.Began) < e.blipStall():
 		case !e.inRun(a.Began, since):
 		default:

@@ -87,6 +87,7 @@ type tally struct {
 	saved     int64                         // the highest that a quorum have had
 	wanted    int64                         // the highest that anything waits for
 	copied    int64                         // the highest in the member's own copy of the log: see logCopy
+	uncopied  int64                         // the highest that was saved while there was no such copy
 	keepers   keepers
 	// ceiling is the most that may count as saved, once this member has signed a restore that has no more.
 	ceiling int64
