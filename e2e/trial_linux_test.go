@@ -266,3 +266,47 @@ func TestAVersionOnTrialGetsTheSignalThatWasSent(t *testing.T) {
 		isVersion(t, program, "v2.0.0") // That was no failure.
 	}
 }
+
+func TestAVersionThatPanicsInACommandGivesTheNextOneBack(t *testing.T) {
+	p := thePublisher(t)
+	t.Parallel()
+	program := p.install(t, "v1.0.0")
+	for _, c := range [][]string{
+		{"Installed v1.1.0", "update", p.flawed(t, "v1.1.0", "exit 2")}, {"so v1.0.0 is in use", "help"}, {"Installed v2.0.0", "update", p.release(t, "v2.0.0")},
+	} {
+		said, _ := exec.Command(program, c[1:]...).CombinedOutput()
+		check(t, contains(said, c[0]))
+	}
+}
+
+func TestThePageStaysDisconnectedWhenTheOldVersionTakesOver(t *testing.T) {
+	p := thePublisher(t)
+	program, release := p.install(t, "v1.0.0"), p.flawed(t, "v1.1.0", "exit 1")
+	n := startDemo(t)
+	user := n.client
+	n.end(syscall.SIGTERM, user)
+	said, err := exec.Command(program, "update", release).CombinedOutput()
+	check(t, errors.Join(err, contains(said, "Installed")))
+	log := filepath.Join(t.TempDir(), "log")
+	spawn(t, log, []string{"HOPSCOTCH_RESTARTED=1", "PATH=/nonexistent"}, program, "page", "--dir", user.Dir, "--socks", user.Addrs["socks"])
+	eventually(t, "the old version has its page", func() error { return contains(read(t, log), "page is at") })
+	said, _ = exec.Command(program, "status", "--dir", user.Dir).CombinedOutput()
+	check(t, contains(said, "press Connect"))
+}
+
+func TestARelayWithNoPortalDoesNotCondemnItsRelease(t *testing.T) {
+	p := thePublisher(t)
+	n := newNetwork(t)
+	program, release := p.install(t, "v1.0.0"), p.release(t, "v2.0.0")
+	n.start()
+	relay := n.all("relay")[0]
+	n.kill(append(n.all("portal"), relay)...)
+	said, err := exec.Command(program, "update", release).CombinedOutput()
+	check(t, errors.Join(err, contains(said, "Installed")))
+	relay.program, relay.Args = program, append(relay.Args, "--auto-update-within", "8s")
+	n.run(relay)
+	eventually(t, "it is given up", func() error { return contains(read(t, relay.Dir, "relay.log"), "no sign of life") })
+	relay.runsVersion(t, "v1.0.0")
+	n.end(syscall.SIGTERM, relay)
+	isVersion(t, program, "v2.0.0") // The old version had no portal either.
+}

@@ -44,6 +44,20 @@ A file that is damaged or cannot be written leaves the old version in use, and m
 - `deploy/seal` first ran the check of a release. It then needed Go and its modules, where a home folder had none. `deploy/release` has them, and does it.
 - The test that fails each write found that a kill just after installing left the download for good. The proof now removes it.
 
+A model that tested the first version as a user found more, all since mended:
+
+| bug | what went wrong | mended by |
+|---|---|---|
+| 5000, 5006, 5008 | A line that was down, a rest at the monthly cap, a port that was taken at the third strike, and a double click were held against a sound release | The old version is judged by the same sign of life, and any strike can be taken back. A clean stop is none, and nor is finding the folder in use |
+| 5001 | The old version connected after the person had pressed Disconnect | It does so only if the child was connected |
+| 5002 | The page's signs of life hid a client that hung as it started | Every part must answer for any sign to be given |
+| 5003 | `SIGINT` became `SIGTERM`, so `--tun` kept the machine offline | The signal that came is passed on |
+| 5004 | A client proved a release for a relay that shared its file | Only a relay can. The converse is left, since a person is there |
+| 5005 | The proof brought back the link of a file that had since been replaced | It takes the name's link, and leaves alone a name that changed during the run |
+| 5011 | A release that panicked in every command could not be replaced | Commands run as a child too, and a panic counts |
+
+The rest at the cap has no test in the repository, and was checked on real processes.
+
 ## What is left
 
 - A flaw that shows only after the proof, and a client that runs but never connects. The second has the old file to open.

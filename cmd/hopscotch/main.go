@@ -10,11 +10,11 @@ import (
 
 func main() {
 	cli.Program{
-		Name:      "hopscotch",
-		About:     "Hopscotch gets people past a censor through volunteers' relays.\nServers, and the demo, are in the program hopscotchd.",
-		Commands:  user.Commands,
-		Default:   "page",
-		Successor: user.Successor,
-		Keep:      user.Keep,
+		Name:     "hopscotch",
+		About:    "Hopscotch gets people past a censor through volunteers' relays.\nServers, and the demo, are in the program hopscotchd.",
+		Commands: user.Commands,
+		Default:  "page",
+		HandOver: user.HandOver,
+		Keep:     user.Keep,
 	}.Main()
 }

@@ -151,6 +151,12 @@ func Watch(now func() time.Time, c Client, proxy string, parts ...Part) *Panel {
 	return &Panel{Now: now, state: state{client: c, proxy: proxy, parts: parts}}
 }
 
+// Settle returns once no button is taking effect.
+func (p *Panel) Settle() {
+	p.pressing.Lock()
+	defer p.pressing.Unlock()
+}
+
 // Close disconnects for good.
 func (p *Panel) Close() {
 	p.pressing.Lock()

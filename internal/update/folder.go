@@ -1,6 +1,7 @@
 package update
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -31,6 +32,8 @@ const (
 	// Each keeper shares the lock keptName. lockName is held for a change of the state.
 	keptName = "kept"
 	lockWait = 10 * time.Second
+	// relayName is dated by each relay that runs from the program. One that has not for relayGone is taken to have retired.
+	relayName, relayGone = "relay", 30 * 24 * time.Hour
 )
 
 var (
@@ -166,7 +169,7 @@ func (p Program) sweep() {
 	for _, e := range entries {
 		file := p.inTrial(e.Name())
 		isVersion := strings.HasPrefix(file, strings.TrimSuffix(p.candidate("v"), ".exe"))
-		if err == nil && isVersion && (file != p.candidate(t.Version) || !t.hasChance()) {
+		if err == nil && isVersion && file != p.candidate(t.Version) {
 			p.remove(file)
 		}
 	}
@@ -187,11 +190,31 @@ func (p Program) admit(file string, r *Release) error {
 	return err
 }
 
+// NoteRelay records that a relay runs from this program. A client's run then proves no release, since it tries none of that code.
+func (p Program) NoteRelay() {
+	if p.Replaceable() != nil {
+		return
+	}
+	_, err := p.makeFolder("trial")
+	if err == nil {
+		host.WriteFile(p.inTrial(relayName), nil, 0o644) // If that fails, it is tried again the next day.
+	}
+}
+
+func (p Program) hasRelay() bool {
+	info, err := os.Stat(p.inTrial(relayName))
+	return !host.NeverWritten(err) && (err != nil || time.Since(info.ModTime()) < relayGone)
+}
+
 // promote gives the program's name to the version on trial, if that is still this one. That one rename ends the trial.
 func (p Program) promote(version string) error {
 	_, err := p.step(func(t trial) (trial, error) {
 		if t.Version != version || !t.hasChance() {
 			return t, errOvertaken
+		}
+		err := p.relink(p.candidate(version))
+		if err != nil {
+			return t, err
 		}
 		return trial{}, p.replace(p.candidate(version))
 	})
@@ -200,6 +223,32 @@ func (p Program) promote(version string) error {
 		p.removeDownload()
 	}
 	return err
+}
+
+// relink gives a version the link that the name has now, since a file with fresher fronts may have been saved over that.
+func (p Program) relink(file string) error {
+	link, unread := LinkIn(p.Path)
+	its, err := LinkIn(file)
+	if err != nil || unread != nil || its == link {
+		return cmp.Or(err, unread)
+	}
+	program, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	return p.writeLike(file, WithLink(bytes.TrimSuffix(program, WithLink(nil, its)), link))
+}
+
+// writeLike writes a version with the program's own mode, owner and capabilities.
+func (p Program) writeLike(file string, program []byte) error {
+	old, err := os.Stat(p.Path)
+	if err == nil {
+		err = p.do(func() error { return host.WriteFile(file, program, old.Mode().Perm()) })
+	}
+	if err != nil {
+		return err
+	}
+	return copyPrivileges(p.Path, file)
 }
 
 // removeDownload removes what a kill has left, unless another update is under way.
@@ -234,18 +283,15 @@ func (p Program) replace(fresh string) error {
 }
 
 // setAside gives the version that has the name a second one, if there is room.
-func (p Program) setAside(version string, mode fs.FileMode) {
-	p.do(func() error {
-		if runtime.GOOS != "windows" && os.Link(p.Path, p.aside(version)) == nil {
-			return nil
-		}
-		program, err := os.ReadFile(p.Path)
-		err = cmp.Or(err, Shelf(filepath.Dir(p.Path)).fits(int64(len(program)), userReserve))
-		if err != nil {
-			return err
-		}
-		return host.WriteFile(p.aside(version), program, mode)
-	})
+func (p Program) setAside(version string) {
+	p.remove(p.aside(version))
+	if runtime.GOOS != "windows" && p.do(func() error { return os.Link(p.Path, p.aside(version)) }) == nil {
+		return
+	}
+	program, err := os.ReadFile(p.Path)
+	if err == nil && Shelf(filepath.Dir(p.Path)).fits(int64(len(program)), userReserve) == nil {
+		p.writeLike(p.aside(version), program)
+	}
 }
 
 // removeEarlier is for a version that has the program's name, and has reached a server that has releases.

@@ -166,20 +166,13 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	if !f.permits(r) { // No way may have been open at first.
 		return errUnnamed
 	}
-	old, err := os.Stat(p.Path)
-	if err != nil {
-		return err
-	}
 	link, err := LinkIn(p.Path)
 	if err != nil {
 		return err
 	}
 	fresh := filepath.Join(string(shop), "new.exe") // Windows runs nothing else, and other systems do not mind.
 	defer os.Remove(fresh)
-	err = p.do(func() error { return host.WriteFile(fresh, WithLink(program, link), old.Mode().Perm()) })
-	if err == nil {
-		err = copyPrivileges(p.Path, fresh)
-	}
+	err = p.writeLike(fresh, WithLink(program, link))
 	if err != nil {
 		return err
 	}
@@ -188,7 +181,7 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 		return cmp.Or(ctx.Err(), errNoStart)
 	}
 	if named != "" {
-		p.setAside(named, old.Mode().Perm())
+		p.setAside(named)
 	}
 	return p.admit(fresh, r)
 }

@@ -49,7 +49,7 @@ func (p Program) is(t *testing.T, file []byte) {
 func (p Program) files() string {
 	var names []string
 	filepath.WalkDir(filepath.Dir(p.Path), func(_ string, e os.DirEntry, err error) error {
-		if err == nil && !e.IsDir() && !slices.Contains([]string{stateName, lockName, keptName}, e.Name()) {
+		if err == nil && !e.IsDir() && !slices.Contains([]string{stateName, lockName, keptName, relayName}, e.Name()) {
 			names = append(names, e.Name())
 		}
 		return nil

@@ -17,10 +17,8 @@ import (
 const (
 	// stopPatience is how long a version on trial may take to stop. It is longer than a relay takes to withdraw.
 	stopPatience = 30 * time.Second
-	// One that is stopped after so long a silence has hung, and the person has been quicker than the keeper.
-	stalled = 10 * time.Second
-	// Go exits so after a panic.
-	exitPanic = 2
+	// ExitPanic is the status with which Go exits after a panic.
+	ExitPanic = 2
 )
 
 var errOvertaken = errors.New("another version has been installed meanwhile")
@@ -55,6 +53,11 @@ func (p Program) Setback() error {
 	return fmt.Errorf(`version %s failed, or was killed, before it had proved itself, so %s is in use: "hopscotch update" tries it again`, t.Version, p.Version)
 }
 
+// Crashed records that the Successor has panicked in a command.
+func (p Program) Crashed() {
+	p.step(func(t trial) (trial, error) { return t.failed(t.Version, crash), nil }) // If that fails, the old file can be opened.
+}
+
 // Pardon takes back the last failure, since this version has fared no better just after it.
 func (p Program) Pardon() {
 	p.step(func(t trial) (trial, error) { return t.pardoned(), nil }) // If that fails, the strike stands.
@@ -64,10 +67,11 @@ func (p Program) Pardon() {
 type Keeper struct {
 	// The child has hung if it does not [Beat] for Patience. It has proved itself once it has beaten for Probation, and has worked.
 	Patience, Probation time.Duration
+	IsRelay             bool
 	// Prepare readies the role's data for a run of the child, which is not started if that fails.
 	Prepare func() error
-	// Start starts the child, with one more variable in its environment.
-	Start func(program, variable string) (*exec.Cmd, error)
+	// Start starts the child, with more in its environment.
+	Start func(program string, env ...string) (*exec.Cmd, error)
 	// Stop asks it to end.
 	Stop func(*os.Process)
 	// Clean reports whether a child that ended so had been asked to.
@@ -80,9 +84,10 @@ type Keeper struct {
 type Verdict struct {
 	// Failure says why the newer version is not in use. The caller should do its work, unless it has been asked to stop.
 	Failure error
-	Ran     bool // the failure was the child's, in this run
-	// Unkept is a version that an administrator has installed. This user can neither record its failure nor promote it.
-	Unkept string
+	// Ran says that the failure was the child's, in this run. A Doubtful one may have been the machine's: see [Program.Pardon].
+	Ran, Doubtful bool
+	// Unkept says that an administrator has installed it, and this user can neither record its failure nor promote it.
+	Unkept bool
 	// Proved is the child's process, if that has proved itself and goes on. Done then tells of its end.
 	Proved *os.Process
 	Done   <-chan *os.ProcessState
@@ -111,14 +116,16 @@ func (p Program) Keep(ctx context.Context, k Keeper) Verdict {
 	})
 	switch {
 	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS):
-		return Verdict{Unkept: p.Successor()}
+		return Verdict{Unkept: true}
 	case err != nil:
 		return Verdict{Failure: fmt.Errorf("version %s cannot be tried just now: %w", before.Version, err)}
 	case t.Stage != running:
 		return Verdict{Failure: p.Setback()}
 	}
+	own, _ := os.Stat(p.Path)
 	v, strikes := p.watch(ctx, k, t.Version)
-	if v.Proved != nil && p.promote(t.Version) == nil {
+	named, _ := os.Stat(p.Path) // The person may have put another version there meanwhile.
+	if v.Proved != nil && os.SameFile(own, named) && (k.IsRelay || !p.hasRelay()) && p.promote(t.Version) == nil {
 		return v
 	}
 	p.step(func(now trial) (trial, error) { // If that fails it stays running, which the next start takes for a mishap.
@@ -128,7 +135,7 @@ func (p Program) Keep(ctx context.Context, k Keeper) Verdict {
 		}
 		return now.stopped(t.Version, alone), nil
 	})
-	v.Ran = strikes > 0
+	v.Ran, v.Doubtful = strikes > 0, strikes == mishap
 	if v.Failure != nil {
 		v.Failure = fmt.Errorf("version %s has failed, so the one before it is used again: %w", t.Version, v.Failure)
 	}
@@ -164,7 +171,7 @@ func (p Program) watch(ctx context.Context, k Keeper, version string) (_ Verdict
 			k.Stop(child.Process)
 		case ended := <-done:
 			beaten, _ := pulse.read()
-			return judge(ended, ctx.Err() != nil || k.Clean(ended), sound > 0 || beaten, silence)
+			return judge(ended, ctx.Err() != nil || k.Clean(ended), sound > 0 || beaten)
 		case <-tick.C:
 			silence += every
 			beaten, works := pulse.read()
@@ -184,12 +191,10 @@ func (p Program) watch(ctx context.Context, k Keeper, version string) (_ Verdict
 }
 
 // judge gives the verdict on a child that has ended.
-func judge(ended *os.ProcessState, asked, hasBeaten bool, silence time.Duration) (_ Verdict, strikes int) {
+func judge(ended *os.ProcessState, asked, hasBeaten bool) (_ Verdict, strikes int) {
 	switch {
-	case ended.ExitCode() == exitPanic:
+	case ended.ExitCode() == ExitPanic:
 		return Verdict{Failure: errors.New("it crashed")}, crash
-	case asked && silence >= stalled && !hasBeaten:
-		return Verdict{Ended: ended}, mishap
 	case asked, ended.Success() && hasBeaten:
 		return Verdict{Ended: ended}, 0
 	}

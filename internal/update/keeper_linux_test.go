@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/update/updatetest"
@@ -25,14 +28,15 @@ func acting(role string) updatetest.Files {
 }
 
 // keep runs a program's keeper, and ends a child that has proved itself.
-func keep(ctx context.Context, p Program, patience time.Duration) Verdict {
+func keep(ctx context.Context, p Program, patience time.Duration, isRelay ...bool) Verdict {
 	v := p.Keep(ctx, Keeper{
+		IsRelay:  len(isRelay) > 0,
 		Patience: patience, Probation: 60 * time.Millisecond, beatEvery: 20 * time.Millisecond,
 		Prepare: func() error { return nil }, Clean: func(*os.ProcessState) bool { return false },
 		Stop: func(child *os.Process) { child.Signal(syscall.SIGTERM) },
-		Start: func(program, variable string) (*exec.Cmd, error) {
+		Start: func(program string, env ...string) (*exec.Cmd, error) {
 			child := exec.Command("/bin/sh", program, "role")
-			child.Env = append(os.Environ(), variable)
+			child.Env = append(os.Environ(), env...)
 			return child, child.Start()
 		},
 	})
@@ -66,7 +70,8 @@ func TestOnlyAVersionThatProvesItselfGetsTheName(t *testing.T) {
 			}
 			p.is(t, script("v1.0.0"))
 		}
-		if p.files() != "hopscotch hopscotch.old-v1.0.0" {
+		check(t, p.take(t, releaseOf("v3.0.0")))
+		if p.files() != "hopscotch hopscotch-v3.0.0 hopscotch.old-v1.0.0" {
 			t.Errorf("%s leaves %s", name, p.files())
 		}
 	}
@@ -176,4 +181,58 @@ func TestAnotherUsersVersionIsNeverRun(t *testing.T) {
 	if v := keep(t.Context(), p, time.Minute); p.Successor() != "" || v != (Verdict{}) {
 		t.Errorf("it gives %+v", v)
 	}
+}
+
+func TestEvenTheLastStrikeIsTakenBackIfTheOldVersionFailsToo(t *testing.T) {
+	p := installed(t, "")
+	check(t, p.take(t, acting("exit 1")))
+	for range struckOut - 1 {
+		keep(t.Context(), p, time.Minute)
+	}
+	for range 2 {
+		v := keep(t.Context(), p, time.Minute)
+		p.Pardon()
+		if !v.Doubtful || p.Successor() == "" {
+			t.Fatalf("it gives %+v, and then %v", v, p.Setback())
+		}
+	}
+}
+
+func TestOnlyARelayProvesAReleaseForARelayAndTheNameKeepsItsLatestLink(t *testing.T) {
+	p := installed(t, "hopscotch://stale")
+	p.NoteRelay()
+	check(t, p.take(t, acting(sound)))
+	fresh := WithLink(script("v1.0.0"), "hopscotch://fresh")
+	check(t, os.WriteFile(p.Path, fresh, 0o700))
+	if v := keep(t.Context(), p, time.Minute); v.Proved == nil || p.Successor() == "" {
+		t.Fatalf("a client's run gives %+v", v)
+	}
+	Program{Path: p.Path}.is(t, fresh)
+	keep(t.Context(), p, time.Minute, true)
+	named, _ := os.ReadFile(p.Path)
+	if !bytes.HasSuffix(named, WithLink([]byte(sound+"\n"), "hopscotch://fresh")) {
+		t.Errorf("after a relay's, the name has %q", named)
+	}
+}
+
+func TestOneHungPartOfAProcessSilencesAll(t *testing.T) {
+	ownPulse = filepath.Join(t.TempDir(), "pulse")
+	defer func() { ownPulse = "" }()
+	check(t, os.WriteFile(ownPulse, []byte{0, 0}, 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		var hung atomic.Bool
+		go Beat(ctx, func() bool { return true })
+		go Beat(ctx, func() bool { return !hung.Load() })
+		for u := (&pulse{file: ownPulse}); ; hung.Store(true) {
+			time.Sleep(1100 * time.Millisecond)
+			if beaten, _ := u.read(); beaten == hung.Load() {
+				t.Errorf("it has beaten: %v", beaten)
+			}
+			if hung.Load() {
+				return
+			}
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,18 +21,34 @@ const (
 var (
 	ownPulse = os.Getenv(pulseEnv)
 	beats    atomic.Uint32
+	probes   sync.Map
+	lived    atomic.Bool
 	// worked is set once this process has been answered about releases by a server, so that a later one can mend it.
 	worked atomic.Bool
 )
 
-// Beat tells this process's keeper, if it has one, of each moment at which alive returns true, until ctx or the trial ends.
+// Beat tells this process's keeper of each moment at which alive returns true, and so does that of every other Beat.
+// It returns when ctx or the trial ends. With no keeper, it does so at the first such moment.
 func Beat(ctx context.Context, alive func() bool) {
-	for ownPulse != "" {
-		if alive() && host.NeverWritten(beat(ownPulse, worked.Load())) || !host.Sleep(ctx, beatEvery/2) {
+	probes.Store(&alive, nil)
+	defer probes.Delete(&alive)
+	for live := true; live; live = host.Sleep(ctx, beatEvery/2) {
+		all := true
+		for probe := range probes.Range {
+			all = all && (*probe.(*func() bool))()
+		}
+		if !all {
+			continue
+		}
+		lived.Store(true)
+		if ownPulse == "" || host.NeverWritten(beat(ownPulse, worked.Load())) {
 			return
 		}
 	}
 }
+
+// HasLived reports whether this process has given a sign of life.
+func HasLived() bool { return lived.Load() }
 
 func beat(file string, works bool) error {
 	f, err := os.OpenFile(file, os.O_WRONLY, 0)

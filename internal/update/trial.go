@@ -100,7 +100,7 @@ func (t trial) failed(version string, strikes int) trial {
 }
 
 func (t trial) pardoned() trial {
-	if t.Stage == failed && t.hasChance() {
+	if t.Stage == failed && t.Strikes >= mishap {
 		t.Stage, t.Strikes = ready, t.Strikes-mishap
 	}
 	return t

@@ -32,14 +32,16 @@ func takePID(variable string) int {
 }
 
 // StartChild runs the command in another program, which ends if this process does, and gets its hangups.
-func StartChild(program, variable string) (*exec.Cmd, error) {
+func StartChild(program string, env ...string) (*exec.Cmd, error) {
 	runtime.LockOSThread() // Linux ends the child with the thread that started it.
-	child := again(program, variable, fmt.Sprint(keeperEnv, "=", os.Getpid()))
+	child := again(program, append(env, fmt.Sprint(keeperEnv, "=", os.Getpid()))...)
 	child.SysProcAttr = diesWithParent()
 	catchHangups()
 	err := child.Start()
 	if err == nil {
 		go passHangups(child.Process)
+	} else {
+		signal.Stop(childsHangups)
 	}
 	return child, err
 }
@@ -82,6 +84,24 @@ func ForgetChild() {
 	signal.Stop(childsHangups)
 	close(childsHangups)
 	runtime.UnlockOSThread()
+}
+
+// HandOver has a child do this command, unwatched, and returns as EndLike does. It reports false if that cannot be started.
+func HandOver(ctx context.Context, file, program string) (status int, ok bool) {
+	child, err := StartChild(file)
+	if err != nil {
+		return 0, false
+	}
+	return follow(ctx, child.Process, await(child.Process), program), true
+}
+
+func await(child *os.Process) <-chan *os.ProcessState {
+	done := make(chan *os.ProcessState, 1)
+	go func() {
+		ended, _ := child.Wait()
+		done <- ended
+	}()
+	return done
 }
 
 // AskedToEnd reports whether a child has ended for a restart, or since its window was closed.
@@ -129,12 +149,7 @@ func resumeFollowing(ctx context.Context) (status int, followed bool) {
 	restart.settings = takeSettings()
 	catchHangups()
 	go passHangups(child)
-	done := make(chan *os.ProcessState, 1)
-	go func() {
-		ended, _ := child.Wait()
-		done <- ended
-	}()
-	return follow(ctx, child, done, os.Args[0]), true
+	return follow(ctx, child, await(child), os.Args[0]), true
 }
 
 // endWithKeeper ends this process as abruptly as its keeper was, where the system has not done that.

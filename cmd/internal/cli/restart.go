@@ -47,7 +47,7 @@ func (p Program) runOrRestart(signalled context.Context, args []string) (status 
 		return exitRestart
 	}
 	os.Setenv(restartedEnv, "1")
-	_, err := replaceWith(*program)
+	err := replaceWith(*program)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: cannot restart; please start it again: %v\n", p.Name, err)
 		return 1
@@ -63,24 +63,11 @@ func again(program string, env ...string) *exec.Cmd {
 	return cmd
 }
 
-// replaceWith runs a program in this process's place. It returns only an error, or on Windows, which cannot do that, a child.
-func replaceWith(program string, env ...string) (*exec.Cmd, error) {
+// replaceWith runs a program in this process's place. Windows cannot do that, so there it returns nil once the program has started.
+func replaceWith(program string, env ...string) error {
 	cmd := again(program, env...)
 	if runtime.GOOS == "windows" {
-		return cmd, cmd.Start()
+		return cmd.Start()
 	}
-	return nil, syscall.Exec(program, cmd.Args, cmd.Environ())
-}
-
-// HandOver has another program do this command. It reports false if that cannot be started, or is "".
-func HandOver(program string) (status int, ok bool) {
-	if program == "" {
-		return 0, false
-	}
-	child, err := replaceWith(program)
-	if err != nil {
-		return 0, false
-	}
-	child.Wait()
-	return child.ProcessState.ExitCode(), true
+	return syscall.Exec(program, cmd.Args, cmd.Environ())
 }

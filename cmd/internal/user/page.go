@@ -8,10 +8,8 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/household"
 	"example.com/hopscotch/internal/panel"
-	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/statuspage"
-	"example.com/hopscotch/internal/update"
 )
 
 var pageCommand = cli.Command{
@@ -49,13 +47,18 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	defer closeHouse()
 	controls := &panel.Panel{Quit: quit, Now: p.Host.Now, Lasting: []panel.Part{household.NewPart(c.house)}}
 	controls.Origin = func() panel.Origin { return originOf(p.Dir) }
+	var ended func(panel.Choice, error)
 	controls.Run = func(ctx context.Context, choice panel.Choice, started func(panel.Client, string, ...panel.Part)) error {
 		defer progress.ReportStopped(p.Dir)
 		chosen := *c
 		chosen.link, chosen.overDNS = choice.Link, c.overDNS || dnsConsent(choice.OverDNS)
 		chosen.started, chosen.withoutTLS = started, c.withoutTLS || choice.WithoutTLS
-		return chosen.run(ctx, p)
+		ended(choice, nil)
+		err := chosen.run(ctx, p)
+		ended(choice, err)
+		return err
 	}
+	ended = beatForPage(ctx, p.Dir, controls)
 	progress.ReportStopped(p.Dir)
 	noteRunningLink(p.Dir)
 	defer controls.Close()
@@ -63,10 +66,6 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	if statuspage.URL(p.Dir) == "" {
 		return errors.New(`there is no page to open; "hopscotch connect LINK" needs none`)
 	}
-	go update.Beat(ctx, func() bool {
-		controls.Page(phrase.English) // It returns unless the page or its client has hung.
-		return true
-	})
 	connectAtOnce(p.Dir, controls.Press)
 	showPage(ctx, p.Dir)
 	<-ctx.Done()

@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/update"
@@ -147,7 +148,15 @@ func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config)
 			w.Spread, w.Restart = u.spread, func() { cli.Restart(self.Path, relay.ErrVanish) }
 			err = self.Replaceable()
 		}
-		defer watch(ctx, p, w, func() bool { return len(w.Ways()) > 0 })()
+		defer watch(ctx, p, w, func() bool {
+			status, _ := relay.ReadStatus(p.Dir)
+			return len(w.Ways()) > 0 || status.State == relay.Resting
+		})()
+		go func() {
+			for self.NoteRelay(); host.Sleep(ctx, 24*time.Hour); {
+				self.NoteRelay()
+			}
+		}()
 		p.Metrics.Warn("new version", self.Setback)
 	}
 	if err != nil && u.unattended {

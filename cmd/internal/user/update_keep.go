@@ -1,27 +1,48 @@
 package user
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/panel"
+	"example.com/hopscotch/internal/phrase"
+	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proxy/pt"
 	"example.com/hopscotch/internal/update"
 )
 
-// A client beats whenever it can say how it is. A relay beats only while it has a portal, since nobody may be watching it.
+// A client beats whenever it can say how it is. A relay beats only while it has a portal or rests, since nobody may be watching it.
 const (
 	clientPatience, clientProbation = 30 * time.Second, 5 * time.Minute
 	relayPatience, relayProbation   = 5 * time.Minute, time.Hour
 )
 
-// Successor is the [cli.Program.Successor] of the users' program.
-func Successor() string { return self.Successor() }
+// wasDisconnected is set if this version has taken over from one that the person had not connected.
+var wasDisconnected bool
+
+// HandOver is the [cli.Program.HandOver] of the users' program. It does not repeat a command that has panicked, which may be half done.
+func HandOver(ctx context.Context) (status int, done bool) {
+	successor := self.Successor()
+	if successor == "" {
+		return 0, false
+	}
+	status, done = cli.HandOver(ctx, successor, self.Path)
+	if status == update.ExitPanic {
+		self.Crashed()
+		fmt.Fprintln(os.Stderr, "hopscotch:", cmp.Or(self.Setback(), errors.New("the new version has crashed; the old one is beside it")))
+	}
+	return status, done
+}
 
 // Keep is the [cli.Program.Keep] of the users' program.
 func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (status int) {
@@ -32,14 +53,16 @@ func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (stat
 	if self.TakesReleases() != nil || self.OnTrial() {
 		return own()
 	}
-	v := update.Verdict{Unkept: self.Successor()}
+	k, v := keeperOf(role, dir, fs), update.Verdict{Unkept: true}
 	if !cli.DirInUse(dir) { // Otherwise it will only open the page, or be refused.
-		v = self.Keep(ctx, keeperOf(role, dir, fs))
+		v = self.Keep(ctx, k)
 	}
-	status, done := cli.HandOver(v.Unkept)
 	switch {
-	case done:
-		return status
+	case v.Unkept:
+		status, done := HandOver(ctx)
+		if done {
+			return status
+		}
 	case v.Ended != nil:
 		return cli.EndLike(v.Ended, self.Path)
 	case v.Proved != nil:
@@ -57,24 +80,51 @@ func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (stat
 	if v.Ran && (ctx.Err() != nil || underTor) { // Tor takes one greeting from a process, and starts another.
 		return 1
 	}
-	began := time.Now()
+	report, _ := progress.ReadReport(dir)
+	wasDisconnected = v.Ran && !report.Running
+	if !v.Doubtful {
+		return own()
+	}
+	pardon := sync.OnceFunc(self.Pardon)
+	waiting := time.AfterFunc(k.Patience, func() {
+		if !update.HasLived() {
+			pardon()
+		}
+	})
 	status = own()
-	if v.Ran && status != 0 && time.Since(began) < clientPatience {
-		self.Pardon()
+	if waiting.Stop() && (status != 0 || !update.HasLived()) {
+		pardon()
 	}
 	return status
 }
 
 func keeperOf(role, dir string, fs *cli.Flags) update.Keeper {
 	k := update.Keeper{
-		Patience: clientPatience, Probation: clientProbation,
-		Prepare: func() error { return copyWallet(dir) }, Start: cli.StartChild, Stop: cli.StopChild, Clean: cli.AskedToEnd,
+		Patience: clientPatience, Probation: clientProbation, IsRelay: role == "relay",
+		Prepare: func() error { return copyWallet(dir) }, Start: cli.StartChild, Stop: cli.StopChild,
+		// Another copy may have been opened at the same moment, and have got the folder.
+		Clean: func(ended *os.ProcessState) bool { return cli.AskedToEnd(ended) || cli.DirInUse(dir) },
 	}
-	if role == "relay" { // A short spread shortens all waits.
+	if k.IsRelay { // A short spread shortens all waits.
 		spread, _ := time.ParseDuration(fs.Lookup("auto-update-within").Value.String())
 		k.Patience, k.Probation = min(relayPatience, max(clientPatience, spread/4)), min(relayProbation, spread/4)
 	}
 	return k
+}
+
+// beatForPage returns a function that notes how the page's client has ended, or with nil that one starts.
+// A version that cannot run from its own wallet is as good as hung.
+func beatForPage(ctx context.Context, dir string, page *panel.Panel) (ended func(panel.Choice, error)) {
+	var broken atomic.Bool
+	go update.Beat(ctx, func() bool {
+		page.Settle()
+		page.Page(phrase.English) // These return unless something has hung.
+		return !broken.Load()
+	})
+	return func(choice panel.Choice, err error) {
+		saved, _ := clientStore(dir).Load()
+		broken.Store(err != nil && choice == panel.Choice{} && len(saved) > 0)
+	}
 }
 
 // walletCopy has the wallet as it was when the version on trial was last started.

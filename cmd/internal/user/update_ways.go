@@ -19,7 +19,7 @@ import (
 var (
 	errRelayStopped = errors.New("a relay's updates come from its portal, since no gateway may learn its address: start the relay and give its --dir, or give a release's .update file")
 	errNoClient     = errors.New("no client has connected from here. A volunteer should start the relay and give its --dir, since no gateway may learn its address. " +
-		"Anyone else can give a LINK, whose gateways then see this machine's address, or a release's .update file")
+		"Anyone else can connect first, or give a LINK, whose gateways then see this machine's address, or a release's .update file")
 	errOtherRoute = errors.New("this client last ran with --proxy or --bind, so gateways may not know this machine's address: " +
 		"give the same flag, or start the client and give no link, or give a release's .update file")
 )
