@@ -130,6 +130,11 @@ func TestAClientGoesBackAfterAKillAndKeepsItsWalletFromAVersionThatRewritesIt(t 
 	check(t, contains(read(t, data, "wallet-of-failed-version"), "a later format"))
 	n.end(syscall.SIGTERM, user)
 
+	installs(p.flawed(t, "v1.2.0", fmt.Sprintf("echo a later format >'%s/wallet'; exit 2", data)))
+	exec.Command(program, "invite", "--dir", user.Dir).Run() // before any client has tried it
+	startsAs("v1.0.0")
+	n.end(syscall.SIGTERM, user)
+
 	installs(release)
 	held, err := net.Listen("tcp", user.Addrs["metrics"])
 	check(t, err)

@@ -55,7 +55,9 @@ A model that tested the first version as a user found more, all since mended:
 | 5004 | A client proved a release for a relay that shared its file | Only a relay can. The converse is left, since a person is there |
 | 5005 | The proof brought back the link of a file that had since been replaced | It takes the name's link, and leaves alone a name that changed during the run |
 | 5011 | A release that panicked in every command could not be replaced | Commands run as a child too, and a panic counts |
+| 5012 | `invite` gave the wallet to an untried version before any copy was made | Every command that has a folder makes the copy |
 
+Its 5010 is meant: `update` no longer uses a handed-out link before a first connection, for [4103](bugs/4103-update-showed-an-address.md).
 The rest at the cap has no test in the repository, and was checked on real processes.
 
 ## What is left

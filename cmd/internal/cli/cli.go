@@ -25,8 +25,8 @@ type Program struct {
 	Name, About string
 	Commands    []Command
 	Default     string // the command to run if none is named; without one they are listed
-	// HandOver, if not nil, reports whether a newer version has done the command.
-	HandOver func(context.Context) (status int, done bool)
+	// HandOver, if not nil, reports whether a newer version has done the command. Dir is its --dir, if it has one.
+	HandOver func(ctx context.Context, dir string) (status int, done bool)
 	// Keep, if not nil, takes the place of that for a role. It has another version run the role, or calls own, and returns the status.
 	Keep func(ctx context.Context, role string, fs *Flags, own func() (status int)) (status int)
 }
@@ -81,7 +81,7 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 	if i >= 0 {
 		return p.runCommand(ctx, p.Commands[i], args)
 	}
-	status, done := p.handOver(ctx)
+	status, done := p.handOver(ctx, "")
 	switch {
 	case done:
 		return status
@@ -98,11 +98,11 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 	return ExitUsage
 }
 
-func (p Program) handOver(ctx context.Context) (status int, done bool) {
+func (p Program) handOver(ctx context.Context, dir string) (status int, done bool) {
 	if p.HandOver == nil {
 		return 0, false
 	}
-	return p.HandOver(ctx)
+	return p.HandOver(ctx, dir)
 }
 
 func (p Program) runCommand(ctx context.Context, c Command, args []string) (status int) {
@@ -113,7 +113,11 @@ func (p Program) runCommand(ctx context.Context, c Command, args []string) (stat
 	if err == nil && fs.role != "" && p.Keep != nil {
 		return p.Keep(ctx, fs.role, fs, func() int { return p.report(c, fs, args, act(ctx)) })
 	}
-	status, done := p.handOver(ctx) // That may know flags which this version does not.
+	dir := ""
+	if f := fs.Lookup("dir"); f != nil {
+		dir = f.Value.String()
+	}
+	status, done := p.handOver(ctx, dir) // That may know flags which this version does not.
 	if done {
 		return status
 	}

@@ -74,7 +74,11 @@ func originOf(dir string) panel.Origin {
 // connectAtOnce presses the page's Connect, for a program that was handed out or has just updated itself.
 // Anyone can put a link after the program, so a network that the person has never reached waits for their own press.
 func connectAtOnce(dir string, press func(url.Values)) {
-	if !wasDisconnected && !originOf(dir).Handed && (ownLink(dir) != "" || cli.Restarted()) {
+	wanted := ownLink(dir) != "" || cli.Restarted()
+	if wasConnected != nil {
+		wanted = *wasConnected
+	}
+	if wanted && !originOf(dir).Handed {
 		press(url.Values{"do": {"connect"}})
 	}
 }

@@ -27,12 +27,19 @@ const (
 	relayPatience, relayProbation   = 5 * time.Minute, time.Hour
 )
 
-// wasDisconnected is set if this version has taken over from one that the person had not connected.
-var wasDisconnected bool
+// wasConnected is nil unless this version has taken over from one that has failed.
+var wasConnected *bool
 
 // HandOver is the [cli.Program.HandOver] of the users' program. It does not repeat a command that has panicked, which may be half done.
-func HandOver(ctx context.Context) (status int, done bool) {
+func HandOver(ctx context.Context, dir string) (status int, done bool) {
 	successor := self.Successor()
+	if dir != "" && !self.OnTrial() && !cli.DirInUse(dir) { // A client that runs has its wallet in memory. No error is worth refusing the command.
+		if successor != "" {
+			prepare(dir)
+		} else {
+			recoverWallet(dir)
+		}
+	}
 	if successor == "" {
 		return 0, false
 	}
@@ -59,7 +66,7 @@ func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (stat
 	}
 	switch {
 	case v.Unkept:
-		status, done := HandOver(ctx)
+		status, done := HandOver(ctx, dir)
 		if done {
 			return status
 		}
@@ -81,7 +88,9 @@ func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (stat
 		return 1
 	}
 	report, _ := progress.ReadReport(dir)
-	wasDisconnected = v.Ran && !report.Running
+	if v.Ran {
+		wasConnected = &report.Running
+	}
 	if !v.Doubtful {
 		return own()
 	}
@@ -101,7 +110,7 @@ func Keep(ctx context.Context, role string, fs *cli.Flags, own func() int) (stat
 func keeperOf(role, dir string, fs *cli.Flags) update.Keeper {
 	k := update.Keeper{
 		Patience: clientPatience, Probation: clientProbation, IsRelay: role == "relay",
-		Prepare: func() error { return copyWallet(dir) }, Start: cli.StartChild, Stop: cli.StopChild,
+		Prepare: func() error { return prepare(dir) }, Start: cli.StartChild, Stop: cli.StopChild,
 		// Another copy may have been opened at the same moment, and have got the folder.
 		Clean: func(ended *os.ProcessState) bool { return cli.AskedToEnd(ended) || cli.DirInUse(dir) },
 	}
@@ -138,8 +147,9 @@ func readWallet(s client.Store) (saved []byte, usable bool, err error) {
 	return saved, err == nil && len(saved) > 0 && client.Reads(saved), err
 }
 
-// copyWallet is durable when it returns nil. It never replaces the copy by one that this version cannot read.
-func copyWallet(dir string) error {
+// prepare readies a client's folder for the version on trial. The wallet's copy is durable when it returns nil, and is
+// never replaced by one that this version cannot read.
+func prepare(dir string) error {
 	saved, usable, err := readWallet(clientStore(dir))
 	if !usable {
 		return err
@@ -149,6 +159,7 @@ func copyWallet(dir string) error {
 		return err
 	}
 	defer lock.Close()
+	progress.ReportStopped(dir) // So a report that says otherwise is that version's.
 	return walletCopy(dir).Save(saved)
 }
 
