@@ -205,8 +205,8 @@ func TestAHandedOutFileConnectsAndUpdatesWhileTheDownloadSiteIsBlocked(t *testin
 	r.onPage("update-install", "Версия v2.0.0 установлена")
 	r.onPage("update-restart", "Подключено")
 	eventually(t, "the new version runs in the old one's place", func() error {
-		running, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", childOf(r.Process.Pid)))
-		return contains([]byte(running), "v2.0.0")
+		running, _ := exec.Command(fmt.Sprintf("/proc/%d/exe", childOf(r.Process.Pid)), "version").Output()
+		return contains(running, "v2.0.0")
 	})
 	r.browses()
 	lift()

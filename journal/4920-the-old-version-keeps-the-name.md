@@ -22,8 +22,9 @@ After the proof the parent runs the new program in its own place, only to wait. 
 
 ## The state
 
-One file: a version, its index's hash, a stage, the time waited, and strikes. `running` is saved before the child starts, and each parent holds a shared lock. So `running` with no lock held is a kill or a power cut.
-A file that is damaged or cannot be written leaves the old version in use, and makes the wait longer.
+One file: a version, its index's hash, a stage, the time waited, and strikes. `running` is saved as the child starts, and each parent holds a shared lock. So `running` with no lock held is a kill or a power cut.
+A file that is damaged leaves the old version in use, and one that cannot be written makes the wait longer.
+At first the child waited for that write. But in a run on overloaded cores a portal replaced a relay 1.4 s into its restart, which a slow disk alone could use up.
 
 **Proof** is that a server has answered the new version about releases, so a later one can mend it, and that it has lived for a while. A client's sign of life is not its connection, or a blocked person would be sent back to a version that may be too old. A relay's is its portal, since nobody may be there to notice.
 
@@ -64,5 +65,7 @@ The rest at the cap has no test in the repository, and was checked on real proce
 
 - A flaw that shows only after the proof, and a client that runs but never connects. The second has the old file to open.
 - A program that only an administrator can write to is never watched or promoted for other users: its name hands over at every start.
+- A `SIGTERM` in the few milliseconds when the parent becomes the new program acts as a kill (5015). It could also be lost, which is now less likely; that was not measured again.
+- A relay on a machine so slow that it takes over a second to start can be replaced at its restart, as before.
 - The update from 259a0610. Watching it would take code that serves only that one step.
 - Nothing ran on Windows, macOS or under systemd, and power cuts were kills.

@@ -277,6 +277,7 @@ func TestAReleaseThatWasSeenIsRememberedButDoesNotHoldBackTheOneThatIsOffered(t 
 			}
 			stop()
 		}
+		p.is(t, script("v2.0.0"))
 	})
 }
 
@@ -412,7 +413,7 @@ func TestARelayThatIsOftenRestartedUpdatesButNoSooner(t *testing.T) {
 }
 
 func TestAFailedReleaseIsInstalledAgainAfterWaitsThatDouble(t *testing.T) {
-	const spread = 4 * time.Hour
+	const spread = 16 * time.Minute
 	synctest.Test(t, func(t *testing.T) {
 		p, files := installed(t, ""), releaseOf("v2.0.0")
 		check(t, p.take(t, files))
@@ -423,11 +424,13 @@ func TestAFailedReleaseIsInstalledAgainAfterWaitsThatDouble(t *testing.T) {
 			_, err := p.step(func(now trial) (trial, error) { return now.failed("v2.0.0", c.strikes), nil })
 			check(t, err)
 			p.is(t, script("v1.0.0"))
-			took := unattended(t, p, spread, min(c.wait, spread)+15*time.Minute, files)
-			if c.wait <= spread && took < c.wait || c.wait > spread && took > 0 {
+			took := unattended(t, p, spread, c.wait+15*time.Minute, files)
+			if took < c.wait {
 				t.Errorf("it restarted after %v, and not %v", took, c.wait)
 			}
 		}
+		_, err := p.step(func(now trial) (trial, error) { return now.failed("v2.0.0", crash), nil })
+		check(t, err)
 		if unattended(t, p, spread, 2*spread, releaseOf("v2.0.1")) == 0 {
 			t.Error("it did not take the mended release")
 		}
@@ -464,19 +467,21 @@ func TestThePageFollowsTheDisk(t *testing.T) {
 }
 
 func TestAnUpdateThatFillsTheDiskGivesTheRoomBack(t *testing.T) {
-	p := installed(t, "")
-	dir := filepath.Dir(p.Path)
-	if syscall.Mount("none", dir, "tmpfs", 0, "size=5400k") != nil {
-		t.Skip("this needs to mount a small disk")
+	for disk, want := range map[string]error{"size=5400k": errNoRoom, "nr_inodes=7": syscall.ENOSPC} { // It cannot foresee the second.
+		p := installed(t, "")
+		dir := filepath.Dir(p.Path)
+		if syscall.Mount("none", dir, "tmpfs", 0, disk) != nil {
+			t.Skip("this needs to mount a small disk")
+		}
+		defer syscall.Unmount(dir, syscall.MNT_DETACH)
+		check(t, os.WriteFile(p.Path, script("v1.0.0"), 0o700))
+		err := p.take(t, updatetest.Release("v2.0.0", build, append(script("v2.0.0"), noise(4*release.MaxFile)...), publisher))
+		entries, _ := os.ReadDir(dir)
+		if !errors.Is(err, want) || len(entries) != 1 {
+			t.Errorf("with %s: %v, leaving %v", disk, err, entries)
+		}
+		p.is(t, script("v1.0.0"))
 	}
-	defer syscall.Unmount(dir, syscall.MNT_DETACH)
-	check(t, os.WriteFile(p.Path, script("v1.0.0"), 0o700))
-	err := p.take(t, updatetest.Release("v2.0.0", build, append(script("v2.0.0"), noise(2*release.MaxFile)...), publisher))
-	entries, _ := os.ReadDir(dir)
-	if !errors.Is(err, errNoRoom) || len(entries) != 1 {
-		t.Errorf("%v, leaving %v", err, entries)
-	}
-	p.is(t, script("v1.0.0"))
 }
 
 func TestAReleaseThatDoesNotFitLeavesAServersDiskAsItWas(t *testing.T) {

@@ -96,7 +96,7 @@ type Verdict struct {
 }
 
 // Keep runs the version that is on trial, if there is one, until it has proved itself, failed or stopped. It stops it when ctx ends.
-// The trial is saved as running first, so the next start knows of a kill or a power cut.
+// The trial is saved as running meanwhile, so the next start knows of a kill or a power cut.
 func (p Program) Keep(ctx context.Context, k Keeper) Verdict {
 	before := p.ownTrial()
 	if !before.hasChance() {
@@ -104,26 +104,19 @@ func (p Program) Keep(ctx context.Context, k Keeper) Verdict {
 	}
 	kept := flock.New(p.inTrial(keptName))
 	defer kept.Close()
-	t, err := p.step(func(t trial) (trial, error) {
-		alone, err := p.alone(kept)
-		if alone {
-			p.removePulses()
-		}
-		if err == nil {
-			err = kept.RLock()
-		}
-		return t.begun(alone), err
-	})
+	t, saved, err := p.begin(kept)
 	switch {
 	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS):
 		return Verdict{Unkept: true}
 	case err != nil:
 		return Verdict{Failure: fmt.Errorf("version %s cannot be tried just now: %w", before.Version, err)}
 	case t.Stage != running:
+		<-saved
 		return Verdict{Failure: p.Setback()}
 	}
 	own, _ := os.Stat(p.Path)
 	v, strikes := p.watch(ctx, k, t.Version)
+	<-saved
 	named, _ := os.Stat(p.Path) // The person may have put another version there meanwhile.
 	if v.Proved != nil && os.SameFile(own, named) && (k.IsRelay || !p.hasRelay()) && p.promote(t.Version) == nil {
 		return v
@@ -140,6 +133,33 @@ func (p Program) Keep(ctx context.Context, k Keeper) Verdict {
 		v.Failure = fmt.Errorf("version %s has failed, so the one before it is used again: %w", t.Version, v.Failure)
 	}
 	return v
+}
+
+// begin returns the trial that follows from a start, and closes saved once it has tried to save that. The child does
+// not wait for the disk, since a relay that is away for a second or two is replaced, which reveals another.
+func (p Program) begin(kept *flock.Flock) (_ trial, saved <-chan struct{}, _ error) {
+	var t trial
+	decided, done := make(chan error, 2), make(chan struct{})
+	go func() {
+		defer close(done)
+		_, err := p.step(func(before trial) (trial, error) {
+			alone, err := p.alone(kept)
+			if alone {
+				p.removePulses()
+			}
+			if err == nil {
+				err = cmp.Or(os.Chtimes(kept.Path(), time.Time{}, time.Now()), kept.RLock()) // The first fails on a disk that is read-only.
+			}
+			t = before.begun(alone)
+			if err == nil {
+				decided <- nil
+			}
+			return t, err
+		})
+		decided <- err
+	}()
+	err := <-decided
+	return t, done, err
 }
 
 // watch runs a version once. It counts its own ticks, so that neither a clock nor a machine's sleep is taken for silence.

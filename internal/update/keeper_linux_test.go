@@ -236,3 +236,19 @@ func TestOneHungPartOfAProcessSilencesAll(t *testing.T) {
 		}
 	})
 }
+
+func TestTheNewVersionDoesNotWaitForASlowDisk(t *testing.T) {
+	p, mark := installed(t, ""), filepath.Join(t.TempDir(), "started")
+	check(t, p.take(t, acting("touch "+mark+"; exit 1")))
+	p.around = func(change func() error) error {
+		for range 6000 {
+			if _, err := os.Stat(mark); err == nil {
+				return change()
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		t.Error("it has not started")
+		return nil
+	}
+	keep(t.Context(), p, time.Minute)
+}

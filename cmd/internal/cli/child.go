@@ -128,7 +128,13 @@ func EndLike(child *os.ProcessState, program string) (status int) {
 // Follow stands in for a child until done tells of its end, and returns as EndLike does. It leaves that to the program
 // where it can, so that no code of the old version goes on running, and the disk gets its room back.
 func Follow(ctx context.Context, child *os.Process, done <-chan *os.ProcessState, program string) (status int) {
-	if runtime.GOOS != "windows" && ctx.Err() == nil {
+	if runtime.GOOS == "windows" {
+		return follow(ctx, child, done, program)
+	}
+	// A signal that was caught but not yet in ctx would be lost. From here until that program listens, one ends both processes at once.
+	signal.Reset(os.Interrupt, syscall.SIGTERM)
+	time.Sleep(5 * time.Millisecond)
+	if ctx.Err() == nil {
 		replaceWith(program, fmt.Sprint(childEnv, "=", child.Pid))
 	}
 	return follow(ctx, child, done, program)
