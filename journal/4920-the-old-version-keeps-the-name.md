@@ -22,8 +22,9 @@ After the proof the parent runs the new program in its own place, only to wait. 
 
 ## The state
 
-One file: a version, its index's hash, a stage, the time waited, and strikes. `running` is saved before the child starts, and each parent holds a shared lock. So `running` with no lock held is a kill or a power cut.
-A file that is damaged or cannot be written leaves the old version in use, and makes the wait longer.
+One file: a version, its index's hash, a stage, the time waited, and strikes. `running` is saved as the child starts, and each parent holds a shared lock. So `running` with no lock held is a kill or a power cut.
+A file that is damaged leaves the old version in use, and one that cannot be written makes the wait longer.
+At first the child waited for that write. But in a run on overloaded cores a portal replaced a relay 1.4 s into its restart, which a slow disk alone could use up.
 
 **Proof** is that a server has answered the new version about releases, so a later one can mend it, and that it has lived for a while. A client's sign of life is not its connection, or a blocked person would be sent back to a version that may be too old. A relay's is its portal, since nobody may be there to notice.
 
@@ -44,9 +45,27 @@ A file that is damaged or cannot be written leaves the old version in use, and m
 - `deploy/seal` first ran the check of a release. It then needed Go and its modules, where a home folder had none. `deploy/release` has them, and does it.
 - The test that fails each write found that a kill just after installing left the download for good. The proof now removes it.
 
+A model that tested the first version as a user found more, all since mended:
+
+| bug | what went wrong | mended by |
+|---|---|---|
+| 5000, 5006, 5008 | A line that was down, a rest at the monthly cap, a port that was taken at the third strike, and a double click were held against a sound release | The old version is judged by the same sign of life, and any strike can be taken back. A clean stop is none, and nor is finding the folder in use |
+| 5001 | The old version connected after the person had pressed Disconnect | It does so only if the child was connected |
+| 5002 | The page's signs of life hid a client that hung as it started | Every part must answer for any sign to be given |
+| 5003 | `SIGINT` became `SIGTERM`, so `--tun` kept the machine offline | The signal that came is passed on |
+| 5004 | A client proved a release for a relay that shared its file | Only a relay can. The converse is left, since a person is there |
+| 5005 | The proof brought back the link of a file that had since been replaced | It takes the name's link, and leaves alone a name that changed during the run |
+| 5011 | A release that panicked in every command could not be replaced | Commands run as a child too, and a panic counts |
+| 5012 | `invite` gave the wallet to an untried version before any copy was made | Every command that has a folder makes the copy |
+
+Its 5010 is meant: `update` no longer uses a handed-out link before a first connection, for [4103](bugs/4103-update-showed-an-address.md).
+The rest at the cap has no test in the repository, and was checked on real processes.
+
 ## What is left
 
 - A flaw that shows only after the proof, and a client that runs but never connects. The second has the old file to open.
 - A program that only an administrator can write to is never watched or promoted for other users: its name hands over at every start.
+- A `SIGTERM` in the few milliseconds when the parent becomes the new program acts as a kill (5015). It could also be lost, which is now less likely; that was not measured again.
+- A relay on a machine so slow that it takes over a second to start can be replaced at its restart, as before.
 - The update from 259a0610. Watching it would take code that serves only that one step.
 - Nothing ran on Windows, macOS or under systemd, and power cuts were kills.

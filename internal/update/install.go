@@ -142,6 +142,10 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	if t.inUse() && !r.After(t.Version) || !r.After(named) {
 		return nil
 	}
+	f.ways()
+	if !f.permits(r) { // It may have been heard of before the council's word.
+		return errUnnamed
+	}
 	builds, err := f.Builds(ctx, r, shop)
 	if err != nil {
 		return err
@@ -159,9 +163,8 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	if err != nil {
 		return err
 	}
-	old, err := os.Stat(p.Path)
-	if err != nil {
-		return err
+	if !f.permits(r) { // No way may have been open at first.
+		return errUnnamed
 	}
 	link, err := LinkIn(p.Path)
 	if err != nil {
@@ -169,10 +172,7 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	}
 	fresh := filepath.Join(string(shop), "new.exe") // Windows runs nothing else, and other systems do not mind.
 	defer os.Remove(fresh)
-	err = p.do(func() error { return host.WriteFile(fresh, WithLink(program, link), old.Mode().Perm()) })
-	if err == nil {
-		err = copyPrivileges(p.Path, fresh)
-	}
+	err = p.writeLike(fresh, WithLink(program, link))
 	if err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 		return cmp.Or(ctx.Err(), errNoStart)
 	}
 	if named != "" {
-		p.setAside(named, old.Mode().Perm())
+		p.setAside(named)
 	}
 	return p.admit(fresh, r)
 }

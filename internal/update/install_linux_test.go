@@ -49,7 +49,7 @@ func (p Program) is(t *testing.T, file []byte) {
 func (p Program) files() string {
 	var names []string
 	filepath.WalkDir(filepath.Dir(p.Path), func(_ string, e os.DirEntry, err error) error {
-		if err == nil && !e.IsDir() && !slices.Contains([]string{stateName, lockName, keptName}, e.Name()) {
+		if err == nil && !e.IsDir() && !slices.Contains([]string{stateName, lockName, keptName, relayName}, e.Name()) {
 			names = append(names, e.Name())
 		}
 		return nil
@@ -277,6 +277,7 @@ func TestAReleaseThatWasSeenIsRememberedButDoesNotHoldBackTheOneThatIsOffered(t 
 			}
 			stop()
 		}
+		p.is(t, script("v2.0.0"))
 	})
 }
 
@@ -412,7 +413,7 @@ func TestARelayThatIsOftenRestartedUpdatesButNoSooner(t *testing.T) {
 }
 
 func TestAFailedReleaseIsInstalledAgainAfterWaitsThatDouble(t *testing.T) {
-	const spread = 4 * time.Hour
+	const spread = 16 * time.Minute
 	synctest.Test(t, func(t *testing.T) {
 		p, files := installed(t, ""), releaseOf("v2.0.0")
 		check(t, p.take(t, files))
@@ -423,11 +424,13 @@ func TestAFailedReleaseIsInstalledAgainAfterWaitsThatDouble(t *testing.T) {
 			_, err := p.step(func(now trial) (trial, error) { return now.failed("v2.0.0", c.strikes), nil })
 			check(t, err)
 			p.is(t, script("v1.0.0"))
-			took := unattended(t, p, spread, min(c.wait, spread)+15*time.Minute, files)
-			if c.wait <= spread && took < c.wait || c.wait > spread && took > 0 {
+			took := unattended(t, p, spread, c.wait+15*time.Minute, files)
+			if took < c.wait {
 				t.Errorf("it restarted after %v, and not %v", took, c.wait)
 			}
 		}
+		_, err := p.step(func(now trial) (trial, error) { return now.failed("v2.0.0", crash), nil })
+		check(t, err)
 		if unattended(t, p, spread, 2*spread, releaseOf("v2.0.1")) == 0 {
 			t.Error("it did not take the mended release")
 		}
@@ -464,19 +467,21 @@ func TestThePageFollowsTheDisk(t *testing.T) {
 }
 
 func TestAnUpdateThatFillsTheDiskGivesTheRoomBack(t *testing.T) {
-	p := installed(t, "")
-	dir := filepath.Dir(p.Path)
-	if syscall.Mount("none", dir, "tmpfs", 0, "size=5400k") != nil {
-		t.Skip("this needs to mount a small disk")
+	for disk, want := range map[string]error{"size=5400k": errNoRoom, "nr_inodes=7": syscall.ENOSPC} { // It cannot foresee the second.
+		p := installed(t, "")
+		dir := filepath.Dir(p.Path)
+		if syscall.Mount("none", dir, "tmpfs", 0, disk) != nil {
+			t.Skip("this needs to mount a small disk")
+		}
+		defer syscall.Unmount(dir, syscall.MNT_DETACH)
+		check(t, os.WriteFile(p.Path, script("v1.0.0"), 0o700))
+		err := p.take(t, updatetest.Release("v2.0.0", build, append(script("v2.0.0"), noise(4*release.MaxFile)...), publisher))
+		entries, _ := os.ReadDir(dir)
+		if !errors.Is(err, want) || len(entries) != 1 {
+			t.Errorf("with %s: %v, leaving %v", disk, err, entries)
+		}
+		p.is(t, script("v1.0.0"))
 	}
-	defer syscall.Unmount(dir, syscall.MNT_DETACH)
-	check(t, os.WriteFile(p.Path, script("v1.0.0"), 0o700))
-	err := p.take(t, updatetest.Release("v2.0.0", build, append(script("v2.0.0"), noise(2*release.MaxFile)...), publisher))
-	entries, _ := os.ReadDir(dir)
-	if !errors.Is(err, errNoRoom) || len(entries) != 1 {
-		t.Errorf("%v, leaving %v", err, entries)
-	}
-	p.is(t, script("v1.0.0"))
 }
 
 func TestAReleaseThatDoesNotFitLeavesAServersDiskAsItWas(t *testing.T) {
@@ -508,4 +513,35 @@ func TestAReleaseThatDoesNotFitLeavesAServersDiskAsItWas(t *testing.T) {
 		}
 		return piece, nil
 	}))
+}
+
+func TestOnlyTheReleaseThatTheCouncilNamesIsInstalledAndNoServerCanHideIt(t *testing.T) {
+	genuine := releaseOf("v2.0.0")
+	named := release.Named{Version: "v2.0.0", Index: verify(t, genuine).index}
+	for name, stolen := range map[string]updatetest.Files{
+		"a later version": releaseOf("v9.0.0"), "an earlier one": releaseOf("v1.5.0"), "none": {},
+		"other code":     updatetest.Release("v2.0.0", build, append(script("v2.0.0"), "a thief's"...), publisher),
+		"another number": updatetest.Release("v9.0.0", build, script("v2.0.0"), publisher),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hostile, honest := stolen.Way("portal"), genuine.Way("gateway")
+			hostile.Named, honest.Named, honest.Direct = named, named, true
+			relay := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(hostile).Ways, Spread: time.Hour}
+			relay.Restart = func() { t.Errorf("a relay installed %s", name) }
+			w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: relay.TooOld, Ways: fetcher(hostile, honest).Ways}
+			check(t, memory(w.Dir).put(release.Head, stolen[release.Head])) // from before the council's word
+			if len(stolen) > 0 && w.Program.Install(t.Context(), fetcher(hostile), verify(t, stolen), nil) != errUnnamed {
+				t.Errorf("it took %s", name)
+			}
+			defer run(t, relay)()
+			defer run(t, w)()
+			time.Sleep(2 * time.Hour)
+			w.says(t, "v2.0.0 is available")
+			w.Press(installButton, "")
+			w.says(t, directButton)
+			w.Press(directButton, "")
+			w.says(t, "v2.0.0 is installed")
+			w.Program.is(t, script("v2.0.0"))
+		})
+	}
 }

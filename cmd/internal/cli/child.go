@@ -32,13 +32,16 @@ func takePID(variable string) int {
 }
 
 // StartChild runs the command in another program, which ends if this process does, and gets its hangups.
-func StartChild(program, variable string) (*exec.Cmd, error) {
+func StartChild(program string, env ...string) (*exec.Cmd, error) {
 	runtime.LockOSThread() // Linux ends the child with the thread that started it.
-	child := again(program, variable, fmt.Sprint(keeperEnv, "=", os.Getpid()))
+	child := again(program, append(env, fmt.Sprint(keeperEnv, "=", os.Getpid()))...)
 	child.SysProcAttr = diesWithParent()
+	catchHangups()
 	err := child.Start()
 	if err == nil {
-		passHangups(child.Process)
+		go passHangups(child.Process)
+	} else {
+		signal.Stop(childsHangups)
 	}
 	return child, err
 }
@@ -48,17 +51,32 @@ var (
 	hungUp        atomic.Bool
 )
 
-func passHangups(child *os.Process) {
-	if signal.Ignored(syscall.SIGHUP) { // under nohup
-		return
+func catchHangups() {
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		signal.Notify(childsHangups, syscall.SIGHUP)
 	}
-	signal.Notify(childsHangups, syscall.SIGHUP)
-	go func() {
-		for hangup := range childsHangups {
-			hungUp.Store(true)
-			child.Signal(hangup)
-		}
-	}()
+}
+
+// passHangups returns after ForgetChild.
+func passHangups(child *os.Process) {
+	for hangup := range childsHangups {
+		hungUp.Store(true)
+		child.Signal(hangup)
+	}
+}
+
+// interrupts has a signal if this process has had Ctrl-C.
+var interrupts = make(chan os.Signal, 1)
+
+// StopChild passes on the signal that has stopped this process, since --tun lets the machine online after only one of them.
+// On Windows it does nothing, and the console has told both.
+func StopChild(child *os.Process) {
+	signal.Stop(interrupts) // One that has come is in the channel when this returns.
+	if len(interrupts) > 0 {
+		child.Signal(os.Interrupt)
+	} else {
+		child.Signal(syscall.SIGTERM)
+	}
 }
 
 // ForgetChild is for a keeper that goes on to run the role itself.
@@ -66,6 +84,24 @@ func ForgetChild() {
 	signal.Stop(childsHangups)
 	close(childsHangups)
 	runtime.UnlockOSThread()
+}
+
+// HandOver has a child do this command, unwatched, and returns as EndLike does. It reports false if that cannot be started.
+func HandOver(ctx context.Context, file, program string) (status int, ok bool) {
+	child, err := StartChild(file)
+	if err != nil {
+		return 0, false
+	}
+	return follow(ctx, child.Process, await(child.Process), program), true
+}
+
+func await(child *os.Process) <-chan *os.ProcessState {
+	done := make(chan *os.ProcessState, 1)
+	go func() {
+		ended, _ := child.Wait()
+		done <- ended
+	}()
+	return done
 }
 
 // AskedToEnd reports whether a child has ended for a restart, or since its window was closed.
@@ -92,14 +128,20 @@ func EndLike(child *os.ProcessState, program string) (status int) {
 // Follow stands in for a child until done tells of its end, and returns as EndLike does. It leaves that to the program
 // where it can, so that no code of the old version goes on running, and the disk gets its room back.
 func Follow(ctx context.Context, child *os.Process, done <-chan *os.ProcessState, program string) (status int) {
-	if runtime.GOOS != "windows" && ctx.Err() == nil {
+	if runtime.GOOS == "windows" {
+		return follow(ctx, child, done, program)
+	}
+	// A signal that was caught but not yet in ctx would be lost. From here until that program listens, one ends both processes at once.
+	signal.Reset(os.Interrupt, syscall.SIGTERM)
+	time.Sleep(5 * time.Millisecond)
+	if ctx.Err() == nil {
 		replaceWith(program, fmt.Sprint(childEnv, "=", child.Pid))
 	}
 	return follow(ctx, child, done, program)
 }
 
 func follow(ctx context.Context, child *os.Process, done <-chan *os.ProcessState, program string) (status int) {
-	context.AfterFunc(ctx, func() { child.Signal(syscall.SIGTERM) })
+	context.AfterFunc(ctx, func() { StopChild(child) })
 	return EndLike(<-done, program)
 }
 
@@ -111,13 +153,9 @@ func resumeFollowing(ctx context.Context) (status int, followed bool) {
 		return 0, false
 	}
 	restart.settings = takeSettings()
-	passHangups(child)
-	done := make(chan *os.ProcessState, 1)
-	go func() {
-		ended, _ := child.Wait()
-		done <- ended
-	}()
-	return follow(ctx, child, done, os.Args[0]), true
+	catchHangups()
+	go passHangups(child)
+	return follow(ctx, child, await(child), os.Args[0]), true
 }
 
 // endWithKeeper ends this process as abruptly as its keeper was, where the system has not done that.

@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/panel"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/update"
@@ -19,6 +20,8 @@ import (
 
 // self is found as the program starts, since an update moves its file.
 var self = update.Running(cli.Version())
+
+const askDirectly = "only your relay was used; if you stop the client first, gateways are asked directly, and see your address"
 
 var updateCommand = cli.Command{
 	Name:    "update",
@@ -59,6 +62,8 @@ watches it then, and takes over again if it fails before it has shown that it wo
 			}
 			r, err := self.Find(ctx, f, known, tooOld)
 			switch {
+			case r == nil && f.HeldBack(err):
+				return fmt.Errorf("%w: %s", err, askDirectly)
 			case r == nil && err != nil:
 				return err
 			case r == nil && tooOld:
@@ -76,7 +81,7 @@ watches it then, and takes over again if it fails before it has shown that it wo
 				sometimes.Do(func() { fmt.Fprintf(os.Stderr, "Downloading: %d%%\n", 100*done/of) })
 			})
 			if f.HeldBack(err) {
-				return fmt.Errorf("this version was kept, since your relay's portal did not give all of the release: try again later, or stop the client first, so that gateways are asked directly and see your address: %w", err)
+				return fmt.Errorf("this version was kept: %w: %s", err, askDirectly)
 			} else if err != nil {
 				return fmt.Errorf("this version was kept: %w", err)
 			}
@@ -143,7 +148,15 @@ func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config)
 			w.Spread, w.Restart = u.spread, func() { cli.Restart(self.Path, relay.ErrVanish) }
 			err = self.Replaceable()
 		}
-		defer watch(ctx, p, w, func() bool { return len(w.Ways()) > 0 })()
+		defer watch(ctx, p, w, func() bool {
+			status, _ := relay.ReadStatus(p.Dir)
+			return len(w.Ways()) > 0 || status.State == relay.Resting
+		})()
+		go func() {
+			for self.NoteRelay(); host.Sleep(ctx, 24*time.Hour); {
+				self.NoteRelay()
+			}
+		}()
 		p.Metrics.Warn("new version", self.Setback)
 	}
 	if err != nil && u.unattended {
