@@ -29,3 +29,14 @@ The gate counted packets into wireguard-go, which does not tell when it drops on
 | now | 0.68 to 0.71 s | 0.63 to 0.76 s |
 
 The marked test demanded that 64 keep-alives be uncounted at once. They now are when their buffers are next used, so `TestADevicesEmptyPacketsDoNotHoldTheGate` demands the same share, a half, of 1,600.
+
+## What it all costs
+
+`TestTimeAHousehold`, in turn with 259a0610, three runs each on two busy cores. It includes [4302](4302-wireguard-on-a-strangers-network.md)'s looks at the network. These are seconds of the client's processors, since the wall's times varied up to fivefold.
+
+| | 259a0610 | now |
+|---|---|---|
+| the computer, 1,000 connections in turn | 0.61 to 0.74 | 0.52 to 0.78 |
+| a phone, the same | 1.26 to 1.48 | 1.18 to 1.38 |
+| a phone, 300 MB down | 3.0 to 3.5 | 3.4 to 3.6 |
+| a phone, 300 MB up | 3.6 to 3.9 | 3.5 to 4.1 |
