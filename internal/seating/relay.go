@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // Bounds on the relays remembered, gone ones included. A portal can invent relays,
@@ -182,6 +184,13 @@ func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 // as good, and their open homes come after those that are merely full, but stay open. The set is not part of a snapshot.
 func (s *State) SetStrained(portals map[Key]bool) { s.strained = portals }
 
+// SetUnsaving says which portals cannot save, and so can let no relay register in a new seat. Their relays are neither drawn
+// nor shared, and their open homes come with those of silent portals. The set is not part of a snapshot.
+func (s *State) SetUnsaving(portals map[Key]bool) { s.unsaving = portals }
+
+// seats reports whether r's portal could put it in service in one more home.
+func (s *State) seats(r *relay) bool { return !s.silent[r.Portal] && !s.unsaving[r.Portal] }
+
 // Heard records that a portal is alive, as any report from it does. A portal
 // that has nothing to report must still be heard in every epoch: after
 // Settings.Orphan epochs of silence its relays count as gone until it speaks.
@@ -220,8 +229,13 @@ func (s *State) reportedRelay(key, portal Key) (*relay, error) {
 
 // revive brings a gone relay back, to its homes or else to a new probation.
 func (s *State) revive(r *relay) {
-	r.absence, r.provenAt = present, s.now
-	if s.now >= s.founding {
+	// One behind NAT is taken out of the reserve before it can have failed over, so that the dead are not drawn.
+	failedOver := s.rules >= Revision5Rules && punched.has(r) && len(r.homes) == 0 && r.absence == silent && s.within(r.goneAt, timing.Minute)
+	r.absence = present
+	if !failedOver {
+		r.provenAt = s.now
+	}
+	if !failedOver && s.now >= s.founding {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
 	// A new key does not make an address unknown.

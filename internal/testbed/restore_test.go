@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -31,11 +32,32 @@ const (
 // loseCouncil erases every member's disk, and leaves them stopped.
 func loseCouncil(w *testbed.World) { w.Members.LoseDisk() }
 
+func lossy(r *recovery.Restore) { r.Lossy = true }
+func vouch(r *recovery.Restore) { r.Vouch = true }
+func again(r *recovery.Restore) { r.Again = true }
+
+// expectRefusal has an operator run a restore that must sign nothing, and say some words.
+func expectRefusal(w *testbed.World, m *testbed.Server, backup, words string, options ...func(*recovery.Restore)) {
+	w.T.Helper()
+	declaration := filepath.Join(m.Dir(), recovery.DeclarationFile)
+	before, _ := os.ReadFile(declaration)
+	said, err := m.Restore(backup, options...)
+	if after, _ := os.ReadFile(declaration); err == nil || !strings.Contains(err.Error(), words) || !bytes.Equal(before, after) {
+		w.T.Fatalf("%s was not refused with %q, but told: %s%v", m, words, said, err)
+	}
+}
+
 // restoreAll has a threshold of operators restore a backup, each of whom must be told some words, and starts the members.
-func restoreAll(w *testbed.World, backup, words string) {
+// Each is refused a loss before they allow it.
+func restoreAll(w *testbed.World, backup, words string, options ...func(*recovery.Restore)) {
 	w.T.Helper()
 	for _, m := range w.Members[:record.Threshold(len(w.Members))] {
-		said, err := m.Restore(backup)
+		own := options
+		if words == someLost {
+			expectRefusal(w, m, backup, "--lossy", options...)
+			own = append(slices.Clone(options), lossy)
+		}
+		said, err := m.Restore(backup, own...)
 		if err != nil || !strings.Contains(said, words) {
 			w.T.Fatalf("%s was not told %q, but: %s%v", m, words, said, err)
 		}
@@ -188,6 +210,23 @@ func TestARestoreThatLacksABlockVoidsTheVouchers(t *testing.T) {
 	}
 }
 
+// The witnesses have dropped their oldest files for room, and have all the rest.
+func TestABackupThatIsOlderThanTheLogsLosesNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 4406, "no log has block")
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		backup := w.Members[0].BackUp()
+		join(w)
+		for _, s := range slices.Concat(w.Portals, w.Gateways) {
+			eachLogFile(w, s, func(path string, _ []byte) { os.Remove(path) })
+		}
+		join(w)
+		loseCouncil(w)
+		restoreAll(w, backup, nothingLost)
+	})
+}
+
 func TestARestoreWaitsForPortalsThatMayHaveMore(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
@@ -217,7 +256,7 @@ func TestARestoreTakesNoFailedReadForALoss(t *testing.T) {
 	t.Parallel()
 	var failing atomic.Bool
 	fail := hiding(&failing, func(ctx context.Context, req *message.RawRequest, q *control.AskLog, honest gateway.Answerer) message.Reply {
-		if q.Height > 0 {
+		if q.LogFile != control.CheckpointFile {
 			return message.Later(time.Second, "")
 		}
 		return honest(ctx, req)
@@ -243,7 +282,7 @@ func TestAnOperatorCanDoWithoutPortalsThatAreLost(t *testing.T) {
 		join(w)
 		w.Portals.Kill()
 		loseCouncil(w)
-		said, err := w.Members[0].Restore(backup, func(r *recovery.Restore) { r.Lossy = true })
+		said, err := w.Members[0].Restore(backup, lossy)
 		if err != nil || !strings.Contains(said, someLost) || strings.Contains(said, "Added 0 blocks") {
 			t.Error("it should take what the gateways have, and claim no more: ", said, err)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path"
@@ -44,8 +43,11 @@ var (
 // A Program is one that is installed.
 type Program struct {
 	Name, System, Version string
-	Path                  string // with no symbolic link
+	Path                  string // its lasting name, with no symbolic link
 	Keys                  Keys
+
+	away, onTrial bool                            // it was run from another file than Path; from the one that is on trial
+	around        func(change func() error) error // lets tests fail each change to the disk
 }
 
 // Running describes this program. Call it before anything has replaced the file.
@@ -56,7 +58,12 @@ func Running(version string) Program {
 		p.Name = path.Base(info.Path)
 	}
 	file, _ := os.Executable()
-	p.Path, _ = filepath.EvalSymlinks(file)
+	real, err := filepath.EvalSymlinks(file)
+	if err == nil {
+		file = real
+	}
+	p.Path = lastingName(file)
+	p.away, p.onTrial = p.Path != file, filepath.Dir(p.Path) != filepath.Dir(file)
 	return p
 }
 
@@ -71,19 +78,6 @@ func (p Program) TakesReleases() error {
 	return nil
 }
 
-// workshop makes the folder where a download waits, beside the program. In a folder such as /tmp, another user may have been first.
-func (p Program) workshop() (Shelf, error) {
-	dir := filepath.Join(filepath.Dir(p.Path), "."+filepath.Base(p.Path)+"-update")
-	unmade := host.MakeDir(dir)
-	shop, unseen := os.Lstat(dir)
-	program, err := os.Stat(p.Path)
-	err = cmp.Or(unmade, unseen, err)
-	if err == nil && (!shop.IsDir() || !ownedLike(shop, program)) {
-		err = fmt.Errorf("%s is in the way, and is not yours, so remove it or move the program", dir)
-	}
-	return Shelf(dir), err
-}
-
 // Replaceable returns an error that says what to do, if the program cannot replace itself.
 func (p Program) Replaceable() error {
 	where := strings.ToLower(strings.ReplaceAll(p.Path, `\`, "/"))
@@ -95,15 +89,17 @@ func (p Program) Replaceable() error {
 		return errReadOnly
 	}
 	probe, err := os.MkdirTemp(filepath.Dir(p.Path), ".hopscotch-")
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return errNoRoom
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", errReadOnly, errors.Unwrap(err))
 	}
 	defer os.Remove(probe)
 	return checkPrivileges(p.Path, probe)
 }
 
-// Install fetches a release, and puts it in the program's place. The running process is not changed. If it fails
-// or is killed, the program is as it was, and the next call keeps what has come. Progress may be nil.
+// Install fetches a release, and puts it on trial from the program's next start: see [Program.Keep]. If it fails
+// or is killed, the program still works, and the next call keeps what has come. Progress may be nil.
 func (p Program) Install(ctx context.Context, f *Fetcher, r *Release, progress func(done, of int)) error {
 	if !r.After(p.Version) {
 		return errNotNewer
@@ -112,36 +108,38 @@ func (p Program) Install(ctx context.Context, f *Fetcher, r *Release, progress f
 	if err != nil {
 		return err
 	}
-	shop, err := p.workshop()
+	dir, err := p.makeFolder("update")
 	if err != nil {
 		return err
 	}
+	shop := Shelf(dir)
 	unlock, err := shop.lock(ctx, 0)
 	if err != nil {
 		return err
 	}
 	err = p.install(ctx, f, r, shop, progress)
 	unlock()
-	_, unwritten := errors.AsType[*fs.PathError](err)
-	if err == nil || unwritten { // A disk that it has filled must not stay so, or no voucher could be saved.
+	if err == nil || isDiskFault(err) { // A disk that it has filled must not stay so, or no voucher could be saved.
 		os.RemoveAll(string(shop))
 	}
 	return err
 }
 
-// Update is Install, but a program that is too old for the network settles for an earlier release if r is withheld.
-// It returns the one that it has installed.
-func (p Program) Update(ctx context.Context, f *Fetcher, r *Release, tooOld bool, progress func(done, of int)) (*Release, error) {
-	install := func(r *Release) error { return p.Install(ctx, f, r, progress) }
-	if !tooOld {
-		return r, install(r)
-	}
-	return f.OrEarlier(ctx, r, p.Version, install)
+// Update is Install, but settles for an earlier release if r is withheld. It returns the one that it has installed.
+func (p Program) Update(ctx context.Context, f *Fetcher, r *Release, progress func(done, of int)) (*Release, error) {
+	return f.OrEarlier(ctx, r, p.Version, func(r *Release) error { return p.Install(ctx, f, r, progress) })
 }
 
 func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf, progress func(done, of int)) error {
-	onDisk, err := p.try(ctx, p.Path)
-	if err == nil && !r.After(onDisk) { // Another process has replaced the file since this one started.
+	t, err := p.load()
+	if err != nil {
+		return err
+	}
+	named := "" // the version that has the name, which another process may have changed since this one started
+	if !t.inUse() {
+		named, _ = p.try(ctx, p.Path)
+	}
+	if t.inUse() && !r.After(t.Version) || !r.After(named) {
 		return nil
 	}
 	builds, err := f.Builds(ctx, r, shop)
@@ -153,6 +151,10 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 		return errNoBuild
 	}
 	shop.keepOnly(append(builds[i].parts, r.index)...)
+	err = shop.fits(shop.lacking(builds[i].parts)+builds[i].size, userReserve)
+	if err != nil {
+		return err
+	}
 	program, err := f.Program(ctx, builds[i], shop, progress)
 	if err != nil {
 		return err
@@ -167,7 +169,7 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	}
 	fresh := filepath.Join(string(shop), "new.exe") // Windows runs nothing else, and other systems do not mind.
 	defer os.Remove(fresh)
-	err = host.WriteFile(fresh, WithLink(program, link), old.Mode().Perm())
+	err = p.do(func() error { return host.WriteFile(fresh, WithLink(program, link), old.Mode().Perm()) })
 	if err == nil {
 		err = copyPrivileges(p.Path, fresh)
 	}
@@ -178,9 +180,10 @@ func (p Program) install(ctx context.Context, f *Fetcher, r *Release, shop Shelf
 	if err != nil || version != r.version {
 		return cmp.Or(ctx.Err(), errNoStart)
 	}
-	p.removeEarlier()
-	os.Remove(p.aside(r.version)) // It has been undone before, and is given another chance.
-	return replace(p.Path, fresh, p.aside(cmp.Or(onDisk, p.Version)), os.Rename)
+	if named != "" {
+		p.setAside(named, old.Mode().Perm())
+	}
+	return p.admit(fresh, r)
 }
 
 // try runs a file, and returns its version if it is this program for this system. Every later version must answer in this form.

@@ -72,6 +72,7 @@ type world struct {
 	identity    record.Key // zero for a newcomer
 	offered     bool
 	private     bool
+	agreed      bool // to dials without TLS
 	vouchers    int
 	puzzle      time.Duration
 	solving     bool
@@ -80,6 +81,8 @@ type world struct {
 	pausedUntil time.Time
 	lateness    time.Duration // of every timer
 	dialsWake   time.Time     // until then no dial of a relay gets a processor
+	starved     bool          // its meter says so
+	dropping    bool          // likewise
 	launches    int
 	reading     line.Reading
 	clockDoubt  time.Duration // half the width of its span of the network's time; zero if it has none
@@ -232,7 +235,8 @@ func (w *world) stepTunnel() {
 
 func (w *world) step(e machine.Event) {
 	now := machine.Now{Time: w.now, Date: w.now, Due: w.due, Line: w.reading, Voucher: w.vouchers > 0, Offered: w.offered, Private: w.private, Lifeline: w.lifeline != nil}
-	now.Proxied = w.earlyProxy && !w.unknownProxy
+	now.Proxied, now.WithoutTLS = w.earlyProxy && !w.unknownProxy, w.agreed
+	now.Starved, now.Dropping = w.starved && w.flaw != shortagesAreIgnored, w.dropping && w.flaw != shortagesAreIgnored
 	if w.clockDoubt > 0 {
 		now.Clock = timebound.Span{Earliest: w.now.Add(-w.clockDoubt), Latest: w.now.Add(w.clockDoubt)}
 	}

@@ -83,8 +83,7 @@ func Load(known *record.Network, data []byte) (*State, error) {
 	}
 	s.beginLog()
 	s.countPrefixes()
-	s.seating.SetSilent(s.silentPortals())
-	s.seating.SetStrained(s.strainedPortals())
+	s.gradePortals()
 	return s, nil
 }
 
@@ -136,6 +135,7 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 		}
 	}
 	if !c.Before(formatOf5) {
+		c.Bool(&s.resuming)
 		codeMap(c, s.revoked, compareBytes, codeKey)
 		for _, id := range slices.Sorted(maps.Keys(s.members)) {
 			s.members[id].Unconfirmed.Code(c)
