@@ -171,3 +171,20 @@ func TestALineThatIsAddedAfterAKillAndAReloadIsSealed(t *testing.T) {
 		t.Error("the site saw the machine's own address")
 	}
 }
+
+func TestAScriptsMistakeInItsSettingsLeavesTheMachineOffline(t *testing.T) {
+	tier.Slow(t)
+	c := newCountry(t)
+	c.addSites("")
+	r := &resident{country: c, name: "client"}
+	for flags, shuts := range map[string]bool{
+		"--tun --config absent": true, "--direkt x --tun": true, "--config " + c.write("conf", "direkt x\ntun\n"): true,
+		"--direkt x": false, "--direkt x --tun=false": false, "--tun --help": false,
+	} {
+		said := r.run(strings.Fields("connect " + flags)...)
+		if open := r.curl("--max-time", map[bool]string{true: "2", false: "60"}[shuts], "http://"+site4) == "10.0.0.2"; open == shuts {
+			t.Errorf("with %s it said %s, and the machine is open: %v", flags, said, open)
+		}
+		r.run("tun-off")
+	}
+}

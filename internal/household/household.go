@@ -218,7 +218,11 @@ func (h *House) Confirm(name string) error {
 	if err != nil || h.saved.Devices[i].standing != doubted {
 		return err
 	}
-	if err := host.Stamp(stampFile(h.file, h.saved.Devices[i].Key)); err != nil {
+	err = h.saved.makeStamps(h.file) // or the others would be taken for removed
+	if err == nil {
+		err = host.Stamp(stampFile(h.file, h.saved.Devices[i].Key))
+	}
+	if err != nil {
 		return failure("cannot save the list of devices", err)
 	}
 	h.saved.Devices[i].standing = admitted

@@ -36,7 +36,9 @@ func (r *register) checkStamps(file string) (outdated bool) {
 	if !r.Stamped && !hasStamps {
 		return listed > 0
 	}
-	if r.Stamped && hasStamps {
+	// A copy may lack stamps because it was cut short.
+	isCopy := slices.ContainsFunc(r.Devices, func(e entry) bool { return host.Copied(stampFile(file, e.Key)) })
+	if r.Stamped && hasStamps && !isCopy {
 		*r = r.without(func(e entry) bool { return isMissing(stampFile(file, e.Key)) })
 	}
 	for i, e := range r.Devices {

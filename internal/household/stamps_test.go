@@ -102,3 +102,19 @@ func TestARemovalThatTheDiskRefusedIsShownAndSavedLater(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatLacksStampsLosesNoDevice(t *testing.T) {
+	names := []string{"mum", "dad", "son"}
+	for _, stamps := range []int{0, 1} {
+		h, _ := withDevices(t, names...)
+		os.RemoveAll(stampsFolder(h.file))
+		for _, e := range h.saved.Devices[:stamps] {
+			host.SpoilStamp(stampFile(h.file, e.Key))
+		}
+		for i, name := range names {
+			if err := openAtHome(h.file).Confirm(name); err != nil || !slices.Equal(letIn(h.file), names[:i+1]) {
+				t.Errorf("with %d stamps copied, confirming %s let in %q: %v", stamps, name, letIn(h.file), err)
+			}
+		}
+	}
+}

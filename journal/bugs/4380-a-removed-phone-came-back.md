@@ -18,6 +18,8 @@ A list of 259a0610 has no stamps, and is given them when it is first opened. The
 
 **Cost.** After a restore, every phone is offline until it is confirmed. So the script's variant with a backup cannot finish: it waits for the other phone to come back unasked. `TestNoBackupBringsBackAKeyThatWasEnded` shows that case in four forms. The variant with a full disk passes.
 
+**The first fix lost devices** (5007), as a model that tried it found. With only the list put back, confirming one made the folder, and the rest then counted as removed. Now all get a stamp first, and one that is missing beside copies is only doubted. `TestACopyThatLacksStampsLosesNoDevice`.
+
 **Left.** A snapshot of a whole disk, and a backup from before stamps that replaces the whole folder, look just like the original.
 
 **Tests.** Also `TestADeviceThatIsRemovedOnAFullDiskStaysRemoved`, `TestARemovalThatTheDiskRefusedIsShownAndSavedLater`, `TestAListFromBeforeStampsKeepsItsDevices`.

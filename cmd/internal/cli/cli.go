@@ -115,6 +115,8 @@ func (p Program) runCommand(ctx context.Context, c Command, args []string) (stat
 	}
 	if err == nil {
 		err = act(ctx)
+	} else if fs.Misread != nil && !errors.Is(err, flag.ErrHelp) {
+		err = fs.Misread(err)
 	}
 	return p.report(c, fs, args, err)
 }

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/hopscotch/internal/host"
@@ -27,11 +29,35 @@ func (fs *Flags) given() map[string]bool {
 	return names
 }
 
+// AsksFor reports whether a switch is on, or would have been but for a mistake before it.
+func (fs *Flags) AsksFor(name string) bool {
+	if fs.given()[name] {
+		return fs.Lookup(name).Value.String() == "true"
+	}
+	values := []string{os.Getenv(variableOf(name))}
+	for _, arg := range fs.args {
+		if found, value := splitSetting(arg); found == name && arg[0] == '-' {
+			values = append(values, cmp.Or(value, "true"))
+		}
+	}
+	for _, value := range cmp.Or(fs.config, new(Config)).All(name) {
+		values = append(values, cmp.Or(value, "true"))
+	}
+	return slices.ContainsFunc(values, func(value string) bool {
+		on, _ := strconv.ParseBool(value)
+		return on
+	})
+}
+
+func variableOf(flag string) string {
+	return "HOPSCOTCH_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
 // readEnvironment sets the flags that have not been given yet.
 func (fs *Flags) readEnvironment() (err error) {
 	given := fs.given()
 	fs.VisitAll(func(f *flag.Flag) {
-		variable := "HOPSCOTCH_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		variable := variableOf(f.Name)
 		if value := os.Getenv(variable); value != "" && !given[f.Name] && err == nil {
 			if err = fs.Set(f.Name, value); err != nil {
 				err = fmt.Errorf("%s: %w", variable, err)

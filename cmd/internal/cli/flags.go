@@ -19,6 +19,8 @@ import (
 type Flags struct {
 	*flag.FlagSet
 	Required []string // the names of those that must not be empty
+	// Misread, if not nil, is given the error if the flags cannot be understood, and returns the one to report.
+	Misread func(error) error
 
 	args   []string // as parse was given them
 	wanted string

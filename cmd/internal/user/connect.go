@@ -72,6 +72,10 @@ It is also a pluggable transport. In torrc:
 		// Lets --tun run where nothing can shut the machine again at boot. Off, since its programs then go online
 		// without the tunnel after a crash of the machine; set it only if that is acceptable. Journal 1404.
 		fs.BoolVar(&c.openAfterRestart, "open-after-restart", false, "let --tun run without systemd, though after a restart the machine is then online WITHOUT the tunnel")
+		fs.Misread = func(err error) error {
+			c.tun = fs.AsksFor("tun")
+			return c.shutUnattended(context.Background(), err)
+		}
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
 			if c.link = cmp.Or(fs.Arg(0), *link); !pt.Managed(os.Getenv) {
