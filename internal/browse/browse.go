@@ -159,7 +159,8 @@ func (l *Launcher) window(b browser, language phrase.Language, started func()) e
 	if err == nil {
 		variables, err = l.machine.enclose(b, profile)
 	}
-	left := l.machine.tracesOf(b.product, profile)
+	left := l.machine.tracesOf(profile)
+	defer l.machine.eraseUnaccepted()
 	defer left.erase()
 	if err != nil {
 		return fmt.Errorf("%w: %w", errProfile, err)

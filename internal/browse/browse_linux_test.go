@@ -263,3 +263,19 @@ func TestTheCachesThatEarlierWindowsLeftAreErased(t *testing.T) {
 		}
 	}
 }
+
+func TestADownloadThatAnotherBrowserMayBeAskingAboutIsSpared(t *testing.T) {
+	m := imitate("linux", t.TempDir())
+	downloads := filepath.Join(m.home, "Downloads")
+	os.MkdirAll(downloads, 0o700)
+	os.MkdirAll(filepath.Join(m.root, "proc/7"), 0o700)
+	os.Symlink("/usr/lib/chromium/chromium", filepath.Join(m.root, "proc/7/exe"))
+	for name, age := range map[string]time.Duration{".org.chromium.Chromium.recent": time.Minute, ".org.chromium.Chromium.oldest": 25 * time.Hour} {
+		os.WriteFile(filepath.Join(downloads, name), nil, 0o600)
+		os.Chtimes(filepath.Join(downloads, name), time.Time{}, time.Now().Add(-age))
+	}
+	newOn(m, proxy.Proxy{}).Close()
+	if left := filesIn(downloads); !slices.Equal(left, []string{"", "/.org.chromium.Chromium.recent"}) {
+		t.Errorf("it left %q", left)
+	}
+}

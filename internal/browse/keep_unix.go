@@ -22,7 +22,6 @@ if read -r group; then
 	for _ in 1 2 3 4 5 6 7 8 9 10; do kill -s 0 -- "-$group" && sleep 0.1; done
 	kill -s KILL -- "-$group" && sleep 0.1
 fi
-[ -z "$4" ] || rm -f -- "$4"??????
 rm -rf -- "$1" ${2:+"$2"} ${3:+"$3"}`
 
 // keep starts a browser that cannot outlive this process, nor its proxy's port: it holds that open itself, and so does
@@ -33,7 +32,7 @@ func keep(browser *exec.Cmd, port *net.TCPListener, left traces) (ended <-chan s
 		return nil, nil, err
 	}
 	defer held.Close()
-	shell := exec.Command("/bin/sh", "-c", keeper, "keeper", left.profile, left.cache, left.temporary, left.unaccepted)
+	shell := exec.Command("/bin/sh", "-c", keeper, "keeper", left.profile, left.cache, left.temporary)
 	shell.Env = browser.Env
 	for _, cmd := range []*exec.Cmd{shell, browser} {
 		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{held}, &syscall.SysProcAttr{Setpgid: true}

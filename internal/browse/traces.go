@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"time"
 )
 
 // A browser and its libraries write outside the profile too: caches, lists of recent files, and temporary files.
@@ -45,12 +47,11 @@ func (m machine) cacheOf(profile string) string {
 
 var downloadsLine = regexp.MustCompile(`(?m)^XDG_DOWNLOAD_DIR="(.+)"`)
 
-// unacceptedOf returns the start of the names under which a browser hides the downloads that it is still asking about, or "".
-// Six characters follow.
-func (m machine) unacceptedOf(p product) string {
-	if p.id == "firefox" || m.system == "windows" {
-		return ""
-	}
+// hiddenDownload matches the name of one that Chromium, Chrome or Edge is still asking about. It stays if the browser is ended then.
+var hiddenDownload = regexp.MustCompile(`^\.(org\.chromium\.Chromium|com\.google\.Chrome|com\.microsoft\.Edge)\.\w{6}$`)
+
+// eraseUnaccepted spares those that the person's ordinary browser may be asking about, since they look the same.
+func (m machine) eraseUnaccepted() {
 	folder := filepath.Join(m.home, "Downloads")
 	text, _ := os.ReadFile(filepath.Join(m.configFolder(), "user-dirs.dirs"))
 	if found := downloadsLine.FindSubmatch(text); found != nil {
@@ -59,31 +60,37 @@ func (m machine) unacceptedOf(p product) string {
 			folder = named
 		}
 	}
-	return filepath.Join(folder, "."+p.flatpak+".")
+	files, _ := os.ReadDir(folder)
+	for _, f := range slices.DeleteFunc(files, func(f os.DirEntry) bool { return !hiddenDownload.MatchString(f.Name()) }) {
+		if info, err := f.Info(); err == nil && time.Since(info.ModTime()) > 24*time.Hour || !m.mayRunChromium() {
+			os.Remove(filepath.Join(folder, f.Name()))
+		}
+	}
 }
 
-// traces are all that one window may leave. Any but the profile may be empty.
-type traces struct{ profile, cache, temporary, unaccepted string }
+func (m machine) mayRunChromium() bool {
+	processes, _ := filepath.Glob(filepath.Join(m.root, "proc/*/exe"))
+	return m.system != "linux" || slices.ContainsFunc(processes, func(link string) bool {
+		program, _ := os.Readlink(link)
+		return slices.Contains([]string{"chromium", "chromium-browser", "chrome", "msedge"}, strings.TrimSuffix(filepath.Base(program), " (deleted)"))
+	})
+}
+
+// traces are the folders that one window may leave. Any but the profile may be empty.
+type traces struct{ profile, cache, temporary string }
 
 // temporaryLink is in a profile, and leads to its temporary files. Their path must be short enough for a socket's.
 const temporaryLink = "temporary"
 
-func (m machine) tracesOf(p product, profile string) traces {
+func (m machine) tracesOf(profile string) traces {
 	temporary, _ := os.Readlink(filepath.Join(profile, temporaryLink))
 	if filepath.Base(temporary) != "w"+filepath.Base(profile) { // It is not the link that enclose made.
 		temporary = ""
 	}
-	return traces{profile, m.cacheOf(profile), temporary, m.unacceptedOf(p)}
+	return traces{profile, m.cacheOf(profile), temporary}
 }
 
 func (t traces) erase() {
-	folder, prefix := filepath.Split(t.unaccepted)
-	files, _ := os.ReadDir(folder)
-	for _, f := range files {
-		if strings.HasPrefix(f.Name(), prefix) && len(f.Name()) == len(prefix)+6 {
-			os.Remove(filepath.Join(folder, f.Name()))
-		}
-	}
 	for _, path := range []string{t.temporary, t.cache, t.profile} {
 		os.RemoveAll(path)
 	}
@@ -91,14 +98,13 @@ func (t traces) erase() {
 
 // eraseAll erases what any window of this client's has left, in any release. None may be open.
 func (m machine) eraseAll() {
+	m.eraseUnaccepted()
 	for _, b := range append(m.browsers(), browser{profiles: m.ownProfiles()}) {
 		cache := m.cacheOf(b.profiles)
 		for _, folder := range []string{b.profiles, cache} {
 			left, _ := os.ReadDir(folder)
 			for _, window := range left {
-				for _, p := range products {
-					m.tracesOf(p, filepath.Join(b.profiles, window.Name())).erase()
-				}
+				m.tracesOf(filepath.Join(b.profiles, window.Name())).erase()
 			}
 		}
 		os.RemoveAll(b.profiles)

@@ -20,6 +20,6 @@ A list of 259a0610 has no stamps, and is given them when it is first opened. The
 
 **The first fix lost devices** (5007), as a model that tried it found. With only the list put back, confirming one made the folder, and the rest then counted as removed. Now all get a stamp first, and one that is missing beside copies is only doubted. `TestACopyThatLacksStampsLosesNoDevice`.
 
-**Left.** A snapshot of a whole disk, and a backup from before stamps that replaces the whole folder, look just like the original.
+**Left.** A snapshot of a whole disk, and a backup from before stamps that replaces the whole folder, look just like the original. If the disk has been full since before stamps, a removal fails as it did, and says so (5014).
 
 **Tests.** Also `TestADeviceThatIsRemovedOnAFullDiskStaysRemoved`, `TestARemovalThatTheDiskRefusedIsShownAndSavedLater`, `TestAListFromBeforeStampsKeepsItsDevices`.
