@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -253,6 +254,15 @@ func TestTheTUNLeavesOthersFiltersAsTheyWere(t *testing.T) {
 	said := r.typeIn(binary(t, "connect"), "connect --tun --dir", t.TempDir(), link)
 	if check(t, contains(said, "in the way")); filters() != before {
 		t.Errorf("a refusal left\n%s", filters())
+	}
+	r.connect(link, "--tun") // With no terminal, the refusal shuts the machine.
+	<-r.exited
+	check(t, errors.Join(contains(c.log(r.name), "in the way"), contains([]byte(filters()), "qdisc ingress")))
+	if r.curl("--max-time", "2", "http://"+site4) == "10.0.0.2" {
+		t.Error("a script's refusal has left the machine open")
+	}
+	if r.run("tun-off"); filters() != before {
+		t.Errorf("a script's refusal and tun-off left\n%s", filters())
 	}
 }
 

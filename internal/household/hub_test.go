@@ -221,10 +221,10 @@ func TestAStrangersPacketsDoNotHoldTheGate(t *testing.T) {
 
 // The gate waits at every mostQueued packets that it takes to be inside. WireGuard does not tell when it drops a keep-alive.
 func TestADevicesEmptyPacketsDoNotHoldTheGate(t *testing.T) {
-	const junk, rounds = mostQueued / 8, 100
+	const junk, rounds = mostQueued / 2, 100
 	h := newHome(t)
 	p := h.addPhone("phone")
-	conn, grown := must(p.connect(site)), int64(0)
+	conn := must(p.connect(site))
 	for range rounds {
 		for range junk {
 			p.hub.SendKeepalive()
@@ -232,10 +232,9 @@ func TestADevicesEmptyPacketsDoNotHoldTheGate(t *testing.T) {
 		if err := echoes(conn, 100); err != nil {
 			t.Fatal(err)
 		}
-		grown += h.hub.bind.receiving.inside.Swap(0)
 	}
-	if grown > junk*rounds/2 {
-		t.Errorf("the gate waits for %d of %d", grown, junk*rounds)
+	if stalls, most := h.hub.bind.receiving.stalls.Load(), int64(junk*rounds/mostQueued); stalls > most/2 {
+		t.Errorf("the gate has stalled %d times, of %d if it counted them all", stalls, most)
 	}
 }
 

@@ -96,7 +96,14 @@ func TestNoSingleButtonEndsAKey(t *testing.T) {
 	if after := must(r.house.List()); !slices.Equal(after, before[1:]) {
 		t.Fatalf("one answer left %v", after)
 	}
+	r.press("Remove")
+	stale := []string{r.button("Remove"), r.button("Yes, remove it")}
 	r.press("New code", "Yes, end its old code")
+	for _, button := range stale {
+		if r.Press(button, ""); len(must(r.house.List())) != 1 {
+			t.Fatal("a button from before the renewal removed the device")
+		}
+	}
 	if r.Sections(phrase.English)[0].Picture == nil || must(r.house.List())[0].ID == before[1].ID {
 		t.Error("there is no new code")
 	}

@@ -91,6 +91,7 @@ const (
 // dropped once none has come out for a while, or once it uses their buffers again.
 type gate struct {
 	inside atomic.Int64
+	stalls atomic.Int64 // times that it has waited in vain
 	left   chan struct{}
 }
 
@@ -127,6 +128,7 @@ func (g *gate) await() {
 		case <-g.left:
 		case <-time.After(lostAfter):
 			g.inside.CompareAndSwap(before, 0)
+			g.stalls.Add(1)
 		}
 	}
 }

@@ -28,7 +28,7 @@ The gate counted packets into wireguard-go, which does not tell when it drops on
 | 259a0610 | 0.74 to 0.95 s | 20 to 28 s |
 | now | 0.68 to 0.71 s | 0.63 to 0.76 s |
 
-The marked test demanded that 64 keep-alives be uncounted at once. They now are when their buffers are next used, so `TestADevicesEmptyPacketsDoNotHoldTheGate` demands the same share, a half, of 1,600.
+The marked test demanded that 64 keep-alives be uncounted at once. They now are when their buffers are next used, so `TestADevicesEmptyPacketsDoNotHoldTheGate` sends that burst 100 times, and demands that the gate stall at most half as often as if it counted them all.
 
 ## What it all costs
 
