@@ -72,3 +72,21 @@ func (w *world) aRouteIsLost(*relay) string {
 	w.launch()
 	return w.backWithin(15*time.Second + 20*w.rtt)
 }
+
+// Bug 4735. The machine has rebooted with a wrong clock, so its first dials fail by themselves.
+func (w *world) aFaultFollowsAGuess(r *relay) string {
+	w.wrongClock, w.councilDelay = true, pick(w, 0, w.upTo(time.Second))
+	w.every(timing.AskEvery, func() { w.watch(r) })
+	for range 5 {
+		w.run(30 * time.Second)
+		w.clockDoubt = 0
+		w.launch()
+		w.run(w.upTo(timing.Settle))
+		w.set(r, blocked)
+		w.say("  the path fails")
+		w.run(timing.Settle - w.upTo(time.Second))
+		w.set(r, works)
+	}
+	w.run(timing.MoveLife)
+	return w.wasted(true)
+}

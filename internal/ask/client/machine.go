@@ -69,6 +69,7 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 		now.Line.Slack = max(now.Line.Slack-now.Time.Sub(m.step.Time), 0)
 	}
 	first := m.step.Time.IsZero()
+	redated := !first && now.Corrects(m.step.Now)
 	m.step.Now, m.step.Actions = now, nil
 	if first {
 		m.awaitSettling()
@@ -90,6 +91,9 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 	}
 	m.controls.noteHeard(now.Line)
 	m.take(event)
+	if redated {
+		m.paths.Redate()
+	}
 	next = m.step.Run(m.rules)
 	m.noteFiltering()
 	m.notePlain()

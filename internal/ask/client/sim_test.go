@@ -62,6 +62,7 @@ var promises = map[string]promise{
 	"nor for a passing fault of one path":                {time.Second, (*world).aPathFails},
 	"nor for one that follows other faults":              {time.Second, (*world).faultsFollowOneAnother},
 	"nor for a long history of them":                     {400 * time.Millisecond, (*world).aLongHistory},
+	"nor for a fault that follows a guess at the time":   {400 * time.Millisecond, (*world).aFaultFollowsAGuess},
 	"nor on a machine that is starved":                   {time.Second, (*world).theMachineIsStarved},
 	"nor for a relay that is starved":                    {time.Second, (*world).aRelayIsStarved},
 	"nor for a fault on both sides of an outage":         {time.Second, (*world).anOutageSplitsAFault},

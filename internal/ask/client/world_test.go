@@ -86,6 +86,7 @@ type world struct {
 	launches    int
 	reading     line.Reading
 	clockDoubt  time.Duration // half the width of its span of the network's time; zero if it has none
+	wrongClock  bool          // relays ignore the flights that it sends without one
 	wakes       int           // names the latest deadline
 	due         time.Time
 	view        machine.View
@@ -479,6 +480,10 @@ func (w *world) dial(id machine.ID, r *relay) {
 			})
 		}
 	}
+	ignored := w.wrongClock && w.clockDoubt == 0
+	if ignored && kinds.Kind(r.Contact.Carrier) == kinds.UDP {
+		return
+	}
 	overUDP, overTLS := kinds.Kind(r.Contact.Carrier).OverUDP(), w.overTLS(id, r)
 	if w.earlyProxy {
 		w.later(proxyRTT/2, func() {
@@ -497,7 +502,7 @@ func (w *world) dial(id machine.ID, r *relay) {
 		switch {
 		case overUDP:
 			greeted()
-		case overTLS && w.stopsTLS:
+		case overTLS && w.stopsTLS, !overTLS && ignored:
 		case overTLS: // Its disguise comes first, and then its key.
 			w.exchange(id, r, hello, func() { w.exchange(id, r, request, greeted) })
 		default:

@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/proto/timing"
 )
 
 // Never is a time later than any real deadline.
@@ -42,6 +43,11 @@ func (n Now) SpanAt(t time.Time) timebound.Span {
 	}
 	ago := n.Time.Sub(t)
 	return timebound.Span{Earliest: n.Clock.Earliest.Add(-ago), Latest: n.Clock.Latest.Add(-ago)}
+}
+
+// Corrects reports whether the earliest that the time can be, by which dials are dated, has been learnt since an earlier step, or has jumped.
+func (n Now) Corrects(earlier Now) bool {
+	return n.Clock.Known() && (!earlier.Clock.Known() || n.SpanAt(earlier.Time).Earliest.Sub(earlier.Clock.Earliest).Abs() > timing.Settle)
 }
 
 // Surely returns the moment by which the network's time had certainly reached a date that is past.

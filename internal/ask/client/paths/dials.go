@@ -185,6 +185,21 @@ func (m *Machine) dial(r *relay, n, most int) {
 	}
 }
 
+// Redate follows the first setting of the clock, or its correction. Relays may have ignored the dials so far, so they are dialled again at once.
+func (m *Machine) Redate() {
+	for _, r := range m.relays {
+		if r.punched() || r.started == 0 || r.reached >= tunnel.ReachedRelay { // A receipt, or the relay, has shown the timestamp to be good.
+			continue
+		}
+		for i := range r.open {
+			r.open[i].guessed = true
+		}
+		if r.overUDP() || r.reached == tunnel.ReachedAddress { // Any other is dated once it connects.
+			m.dial(r, 1, MaxOpen)
+		}
+	}
+}
+
 // stopDialling ends a relay's dials, and forgets them.
 func (m *Machine) stopDialling(r *relay) {
 	for _, d := range r.open {
