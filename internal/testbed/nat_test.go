@@ -511,3 +511,39 @@ func failOverFar(t *testing.T, oneWay time.Duration) {
 		}
 	})
 }
+
+// Bugs 4760, 4761 and 4764. Each of these rules relays behind NAT out, and there are no others.
+func TestNoGuessBarsAPersonFromTheOnlyRelaysThatThereAre(t *testing.T) {
+	tier.Slow(t)
+	for name, guess := range map[string]func(*testbed.World, *testbed.Person){
+		"two in a row are blocked": func(w *testbed.World, p *testbed.Person) {
+			heal := w.Block(w.Relays...)
+			w.Await("a second relay", time.Minute, func() bool { return len(p.Knows()) > 1 })
+			w.Block(p.Knows()...)
+			heal()
+		},
+		"STUN is silent for a moment": func(w *testbed.World, _ *testbed.Person) {
+			p := w.Newcomer()
+			heal := w.Block(w.STUN...)
+			p.Open()
+			time.Sleep(5 * time.Second)
+			heal()
+		},
+		"the line seemed to freeze": func(w *testbed.World, p *testbed.Person) {
+			p.Close()
+			saved := p.Wallet()
+			saved.Frozen = true
+			p.SetWallet(saved)
+			w.Block(p.Relay())
+			p.Open()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testbed.Run(t, behindNAT, func(w *testbed.World) {
+				guess(w, w.People[0])
+				w.People[len(w.People)-1].AwaitRelay(100 * time.Second)
+			})
+		})
+	}
+}

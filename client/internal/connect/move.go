@@ -54,12 +54,12 @@ func (c *Client) offered() *wallet.Spare {
 	return nil
 }
 
-// mayBeSpent returns the spares that a move may have spent. If one is known to have, that is any of them: the note may be lost or stale.
+// mayBeSpent returns the spares that a move may have spent. If one is known to have, that is any of them, or one that was never saved: the note may be lost or stale.
 func (c *Client) mayBeSpent(left bool) []wallet.Spare {
 	if spare := c.offered(); spare != nil && !left {
 		return []wallet.Spare{*spare}
 	} else if left {
-		return c.wallet.Spares
+		return slices.Concat(c.wallet.Spares, c.unrecordedSpares())
 	}
 	return nil
 }
@@ -72,8 +72,8 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 	}
 	c.update(func() {
 		f := failure(err)
-		if f != nil && f.Reason == string(discover.NoHome) && c.refusedSince.IsZero() {
-			c.refusedSince = time.Now()
+		if f != nil && f.Reason == string(discover.NoHome) {
+			c.noteNoHome()
 		}
 		switch {
 		case f == nil:
@@ -130,6 +130,9 @@ func (c *Client) moved(spent wallet.Spare, answer discover.Answer) {
 		return // The voucher gives the same home when it is next offered.
 	}
 	c.dropSpare(spent)
+	if w.Puzzle != nil && w.Puzzle.Seed == spent.Seed {
+		w.Puzzle = nil
+	}
 	w.Climb.Moved(c.servers.Epoch(), c.effortOf(spent))
 	w.Identity, w.Offered, w.SpareDue, c.needsMoreEffort = answer.Identity, record.Key{}, c.nextSpareTime(), false
 	c.refusedSince, c.tickets = time.Time{}, usedTickets{asked: host.Steady()}

@@ -35,7 +35,7 @@ func (c *Client) locate(ctx context.Context, socket net.PacketConn, like netip.A
 
 // askSTUN finds whether the line passes UDP, and keeps one outside port for a socket, whoever that sends to.
 func (c *Client) askSTUN(ctx context.Context) reach.STUN {
-	if len(c.servers.Network().Roster().STUN) == 0 || c.snapshot().Frozen { // Each strand of a braid would need a call.
+	if len(c.servers.Network().Roster().STUN) == 0 || c.shunsUDP() { // Each strand of a braid would need a call.
 		return reach.Unknown
 	}
 	socket, err := c.cfg.Host.OpenUDP()

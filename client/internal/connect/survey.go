@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"time"
@@ -61,12 +62,32 @@ func (c *Client) surveyed(ctx context.Context) reach.STUN {
 	}
 }
 
+// noteNoHome takes the council's word that it has none for this line. A survey that ruled some out may have met
+// only a passing fault, so the next move makes another. It is called with the lock held, and so is refusedFor.
+func (c *Client) noteNoHome() {
+	c.refusedSince = cmp.Or(c.refusedSince, time.Now())
+	if s := c.survey; s != nil && s.stun != reach.Steady {
+		c.survey = nil
+	}
+}
+
+func (c *Client) refusedFor(d time.Duration) bool {
+	return !c.refusedSince.IsZero() && time.Since(c.refusedSince) >= d
+}
+
+// shunsUDP reports whether the line seems to freeze, where relays on UDP carry the least. That is still more than no relay does.
+func (c *Client) shunsUDP() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wallet.Frozen && !c.refusedFor(timing.Frozen)
+}
+
 // describeLine returns what a new home is chosen by.
 func (c *Client) describeLine(ctx context.Context) reach.Line {
-	stun := c.surveyed(ctx)
+	stun, shunsUDP := c.surveyed(ctx), c.shunsUDP()
 	c.mu.Lock()
-	line := reach.Line{STUN: stun, NoUDP: c.cfg.Host.Sockets().DialUDP == nil || c.wallet.Frozen, Family: c.family()}
-	longRefused := !c.refusedSince.IsZero() && time.Since(c.refusedSince) >= timing.DoubtBound
+	line := reach.Line{STUN: stun, NoUDP: c.cfg.Host.Sockets().DialUDP == nil || shunsUDP, Family: c.family(), Homeless: c.refusedFor(timing.Frozen)}
+	longRefused := c.refusedFor(timing.DoubtBound)
 	c.mu.Unlock()
 	// The relays that are left may be on IPv6, though no front is. Nobody else waits for this question.
 	if longRefused && line.Family == reach.UnprovedIPv6 && c.hearsSTUNOverIPv6(ctx) {

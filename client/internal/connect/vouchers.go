@@ -128,6 +128,7 @@ func (c *Client) wantedEffort() int {
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
 	case c.wallet.Private, c.servers.Network().TooOld(): // It has no use for spares.
+	case c.status.SaveError != "" && c.spare() != nil: // A second could not be found again: see drawSeed.
 	case (c.onRelay() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
 		_, efforts := c.validSpares()
 		return climb.NextSpare(epoch, efforts)
@@ -297,9 +298,9 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 			return *p, nil
 		}
 	}
-	seed := record.NewSeed()
+	var seed record.Seed
+	c.update(func() { seed = c.drawSeed(multiple) })
 	voucher := roster.Voucher(seed.Signer().Key(), challenge.Number(), effort)
-	c.update(func() { c.drawn = seed })
 	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
 }
 

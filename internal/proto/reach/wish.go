@@ -19,6 +19,8 @@ type Line struct {
 	NoUDP  bool // the machine cannot send any, or its line freezes, where udp carries the least
 	STUN   STUN
 	Family uint8 // NoIPv6, UnprovedIPv6, or 0 if either family will do
+	// Homeless says that the council has long had no home for the client's wish. It then rules out only what the line has shown that it cannot use.
+	Homeless bool
 }
 
 // STUN is what came of asking the STUN servers.
@@ -47,7 +49,7 @@ func (l Log) Wish(from Home, line Line, now time.Time) (avoid []uint8) {
 	if l.MayBeStrict(from, line, now) {
 		needs = append(needs, StrictLine)
 	}
-	if line.STUN != Steady || after.PunchingKeepsFailing(now) {
+	if line.STUN != Steady || after.PunchingKeepsFailing(now) && !line.Homeless {
 		needs = append(needs, NoPunch)
 	}
 	if lookOf(from.Way) == UDP && (line.NoUDP || line.STUN == Silent) {
