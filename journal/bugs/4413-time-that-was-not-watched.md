@@ -17,6 +17,8 @@ The first row's outages were of 1 s or more before the fix, and are now of 1.25 
 
 **A third, on `tls`.** The random worlds had no such relay, and none behind NAT. With them, the fifth seed paid after an outage of the portals: a dial was given two round trips and 400 ms, and on `tls` it takes four. It now gets those.
 
+**4362,** an outage and then a passing fault just after a move, went with these. Two worlds of 1,200 still paid, because the line was taken to be back a round trip before the lifeline's first answer. It now counts from that answer, and none of 2,000 pays (`TestAnOutageAndThenAPassingFaultAtANewRelayCostNothing`).
+
 **Cost,** in the simulation, at a round trip of 160 ms, 200 worlds each:
 
 | seconds to a new relay; requests | before | now |

@@ -740,3 +740,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
 - [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
 - [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
+- [4735](4735-a-guess-began-the-5-s.md) With a wrong clock, a fault of 4 s after a launch cost a voucher.
+- [4736](4736-a-home-bought-on-a-failing-disk.md) A move on a read-only disk was lost in a crash.
+- [4760](4760-a-guess-barred-the-only-relays.md) Two blocked relays, a blip of STUN or one stall barred every relay behind NAT (also 4761 and 4764).
+- [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.

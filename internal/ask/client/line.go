@@ -171,8 +171,8 @@ func (c *controls) lapses(usual time.Duration) (list []lapse, resumed time.Time)
 		}
 		// It was then the server that failed, as one does in a wave.
 		covered := ended.Sub(k.lastOther) <= unwatched
-		if first := k.firstOther.Add(-usual); covered && (k.failed || first.Before(back)) {
-			back = first
+		if covered && (k.failed || k.firstOther.Before(back)) {
+			back = k.firstOther
 		}
 		if back.Sub(k.sent) > paths.LongStall {
 			resumed = back

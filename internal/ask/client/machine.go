@@ -231,12 +231,12 @@ func (m *Machine) forgetLine() {
 // tunnelChanged forgets the failures that the connection's traffic has disproved.
 func (m *Machine) tunnelChanged(e machine.Tunnel) {
 	relay, gained, viaRelay := m.paths.Tunnel(e)
-	crawls := e.Crawls - m.crawls
+	crawls, stalled := e.Crawls-m.crawls, e.State != tunnel.Up && e.Delivered == m.delivered
 	if m.paths.HasLifeline() && e.Delivered > m.delivered {
 		m.controls.noteOther(m.step.Line.Heard)
 	}
 	m.crawls, m.delivered = e.Crawls, e.Delivered
-	if !viaRelay {
+	if !viaRelay || stalled && gained == paths.Nothing && crawls <= 0 { // What it once delivered says nothing of its way now.
 		return
 	}
 	m.trickle.noteCrawls(crawls, m.step.Time)

@@ -115,3 +115,31 @@ func TestAnOutageJustAfterAMoveIsNotHeldAgainstTheNewRelay(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4842. With no lifeline to replace it, the blocked connection stays open, and keeps reporting what it once delivered.
+func TestAConnectionThatHasStalledDoesNotClearTheLookThatWasLeft(t *testing.T) {
+	w, r := online(1, kinds.UDP)
+	w.lifeline, w.fresh = nil, []string{blocked}
+	w.set(r, blocked)
+	w.within(timing.Minute, func() bool { return w.adopted > 0 })
+	if w.run(2 * time.Second); w.saved.Failures.Empty() {
+		t.Error("it has forgotten that udp failed")
+	}
+}
+
+// Bug 4362.
+func TestAnOutageAndThenAPassingFaultAtANewRelayCostNothing(t *testing.T) {
+	for _, carrier := range []kinds.Kind{kinds.TCP, kinds.TLS, kinds.UDP, kinds.Punched} {
+		for seed := range uint64(seeds() / 5) {
+			w, r := secondRound(t, seed, carrier)
+			w.offline, r.further = true, w.upTo(250*time.Millisecond)
+			w.run(1250*time.Millisecond + w.rtt + w.upTo(9*time.Second))
+			w.offline = false
+			w.run(timing.Settle - w.upTo(time.Second))
+			w.set(r, works)
+			if w.run(timing.MoveLife); w.paid != 1 {
+				t.Errorf("%v, seed %d: it paid again\n%s", carrier, seed, strings.Join(w.logAtPayment, "\n"))
+			}
+		}
+	}
+}
