@@ -73,6 +73,7 @@ Read these first.
 - [3251](3251-a-members-garbage.md) Most of a member's garbage in a wave was copies of blocks and answers.
 - [1602](1602-attempts-on-the-councils-open-bugs.md) Attempts on the council's open bugs.
 - [1418](1418-vouchers-age-by-epochs-seen.md) Vouchers age by the epochs that the council has seen.
+- [4880](4880-the-rules-of-revision-5.md) The rules of revision 5, and what they cost in the model.
 
 ## Old disks and restores
 
@@ -88,6 +89,7 @@ Read these first.
 - [932](932-rollbacks-that-nobody-can-see.md) Why 90, 109 and 317 are limits. *Partly superseded by [951](951-which-limits-hold.md).*
 - [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1407](1407-successors-after-a-restore.md) A restore lost all since its backup; witnesses now keep the blocks.
+- [4800](4800-whole-needs-a-proof.md) A restore is whole only with a proof, searches every log, and signs no loss unasked.
 
 ## Threshold cryptography
 

@@ -383,6 +383,28 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [871](871-leases-that-outlive-a-time-set-back.md) Bug 371: after the time is set back, lookups return a relay that has withdrawn (narrowed, open).
 - [872](872-a-narrow-route-for-ipv6.md) Bug 372: a client with a narrow route for IPv6 claims to have none.
 
+## Restores, from 259a0610 on
+
+- [4002](4002-an-old-log-copy-was-believed.md) A `log-copy` that had gone back with the backup was believed.
+- [4159](4159-a-fork-was-called-whole.md) A fork was called whole.
+- [4550](4550-a-damaged-checkpoint-vouched.md) A witness with a damaged checkpoint vouched for a restore.
+- [4151](4151-a-loss-was-signed-unasked.md) A loss was signed unasked.
+- [4001](4001-old-logs-hid-the-new.md) An earlier network's logs hid the new one's blocks.
+- [4352](4352-a-second-restore-lost-the-later-era.md) A second restore before a new backup lost the later era.
+- [4161](4161-log-copy-was-demanded.md) With `log-copy` out of reach, a restore demanded `--lossy`.
+- [4157](4157-old-clients-deleted-their-spares.md) After a whole restore, clients of revision 3 deleted their spares.
+- [4552](4552-a-rival-that-could-not-be-written.md) An old copy of a lone server served on, if it could not write.
+- [4556](4556-unreadable-was-taken-for-absent.md) Unreadable files were taken for absent ones.
+- [4000](4000-slow-witnesses-never-caught-up.md) Witnesses on a slow line never caught up.
+- [4003](4003-a-restore-split-over-a-draft.md) A restore in mid-amendment split the members.
+- [4801](4801-an-origin-differed-by-its-signatures.md) A sound origin was refused after a recalled amendment.
+- [4355](4355-later-checkpoints-were-ignored.md) A restore ignored later checkpoints without a word.
+- [4438](4438-whole-restores-were-not-judged.md) The second client and Varnia excused restores that must be whole.
+- [4053](4053-full-disks-at-witnesses.md) Full disks at both gateways stopped every move.
+- [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
+- [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.
+- [4350](4350-one-server-and-its-users-wallets.md) One server confirms homes that are on one disk (open).
+- [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221 (partly open).
 ## The user's machine, from 259a0610 on
 
 - [4500](4500-one-click-ended-a-key.md) One click ended a phone's key (and 4501). The devices vanished while disconnected (4503), and errors were far from their buttons (4506).
@@ -724,6 +746,18 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4051](4051-invite-took-the-users-own-voucher.md) `invite` gave away the voucher that its cut-off user had just solved.
 - [4356](4356-spares-after-a-long-outage.md) Clients passed over, and then deleted, spares that the council would have taken.
 - [4252](4252-no-dial-without-tls.md) Outages, proxies and borders made clients dial their relays without TLS (also 2442 and 4377).
+- [4050](4050-a-look-that-was-lost.md) A successor, and a move in a lane without credit, gave people the look that they had paid to leave (also 4650).
+- [4359](4359-starved-relays-were-replaced.md) Running relays on starved machines were replaced (also 4200, 4361 and 4366).
+- [4391](4391-an-exit-that-carries-nothing.md) An exit that connected and carried nothing said `ok`, and kept its people.
+- [4360](4360-a-far-sibling.md) A relay behind NAT could not reach a sibling that was over 0.8 s away (also 4417).
+- [4416](4416-outages-far-apart.md) Outages that were far apart added up, and replaced a sound relay.
+- [4371](4371-one-leaver.md) One person who left made a sound relay say `blocked`.
+- [4202](4202-no-portal-for-minutes.md) An attached relay went on saying that it could reach no portal.
+- [4372](4372-a-missed-shard.md) A portal that missed a whole shard said `ok`.
+- [4553](4553-notices-at-a-stop.md) A portal's clean stop dropped its newest notices.
+- [4557](4557-refusals-on-windows.md) On Windows no refusal was recognised.
+- [4762](4762-no-reserve.md) With no reserve, a dead relay's people paid for a relay that could have succeeded it.
+- [4763](4763-a-dead-reserve-behind-nat.md) Dead relays behind NAT stayed in the reserve, and used up a home's budget.
 - [4005](4005-a-restore-forgot-revocations.md) A whole restore forgot revocations, and armings (4004).
 - [4152](4152-a-mark-in-the-reserve.md) A byte-order mark in `reserve` brought a blocked front back.
 - [4250](4250-long-headers-ended-a-shared-connection.md) One visitor's long header ended a connection that others share.
@@ -744,3 +778,5 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4736](4736-a-home-bought-on-a-failing-disk.md) A move on a read-only disk was lost in a crash.
 - [4760](4760-a-guess-barred-the-only-relays.md) Two blocked relays, a blip of STUN or one stall barred every relay behind NAT (also 4761 and 4764).
 - [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.
+- [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
+- [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.

@@ -27,8 +27,9 @@ const (
 
 // A receipt is what a gateway's last answer to a deposit showed, or a portal's last poll that had a draft.
 type receipt struct {
-	asked time.Time
-	draft record.Hash // of the last amendment that it saved
+	asked  time.Time
+	height uint64      // of the gateway's checkpoint
+	draft  record.Hash // of the last amendment that it saved
 }
 
 func (w *Witnesses) keepDeposits(ctx context.Context) {
@@ -104,7 +105,7 @@ func (w *Witnesses) dueAt(g record.Gateway, roster *record.Roster) (*control.Sea
 	if len(c.parcel.Sealed) == 0 {
 		return d, nil
 	}
-	d.Parcel = c.parcel.Hash()
+	d.Parcel, d.Seen = c.parcel.Hash(), max(last.height, 1)
 	return d, &c.parcel
 }
 
@@ -138,19 +139,20 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 	if err != nil {
 		return false
 	}
-	said := sound
-	if len(held.Checkpoint) == 0 {
+	k, said := open(held.Checkpoint), sound
+	if len(k.checkpoint) == 0 || k.partial {
 		said = forgetful
 	}
 	who := gatewayWitness(roster, g)
 	w.lock().vaults[who] = held.Vault
 	w.mu.Unlock()
-	w.take(who, roster, held.Checkpoint, reply.Roster, said)
+	w.take(who, roster, k.checkpoint, reply.Roster, said)
 
 	w.lock()
 	defer w.mu.Unlock()
 	r := w.receipts[who]
-	if r.asked = asked; held.Draft != nil {
+	r.asked, r.height = asked, held.Height
+	if held.Draft != nil {
 		r.draft = held.Draft.Hash()
 	}
 	w.receipts[who] = r
