@@ -24,9 +24,12 @@ func (m *Machine) tryPlain() { m.paths.TryPlain(m.accused()) }
 
 // notePlain begins to ask the person once a move would have been made, if one could help. It goes on until a relay serves, or is replaced.
 func (m *Machine) notePlain() {
-	relay, _ := m.paths.Record(m.accused())
-	lasted := len(relay.Attempts) > 0 && m.step.Past(relay.Since.Add(timing.Frozen))
-	m.offersPlain = !m.step.WithoutTLS && m.paths.PlainUntried(m.accused()) && (m.offersPlain || lasted && m.plainMightHelp())
+	if m.step.WithoutTLS || !m.paths.PlainUntried(m.accused()) {
+		m.offersPlain = false
+	} else if !m.offersPlain && m.plainMightHelp() {
+		relay, _ := m.paths.Record(m.accused())
+		m.offersPlain = len(relay.Attempts) > 0 && m.step.Past(relay.Since.Add(timing.Frozen))
+	}
 }
 
 // plainMightHelp reports whether the relay's address answers, and TLS gets no further. So it does if TLS does
