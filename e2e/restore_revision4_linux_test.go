@@ -18,7 +18,7 @@ import (
 // firstWithLogs is the release whose witnesses first kept blocks. It stamped no checkpoint, and kept no recipe.
 var firstWithLogs = buildRelease("259a0610")
 
-// That release writes the backup and the logs, and is lost. This tree's programs have only read its files.
+// That release writes the backup and the logs, restores once, and is lost again. This tree's programs have only read its files.
 func TestABackupAndLogsOfRevision4AreRestoredWhole(t *testing.T) {
 	need(t, "git")
 	short, err := os.MkdirTemp("", "old") // The test's own name would make the path of the client's socket too long.
@@ -33,14 +33,27 @@ func TestABackupAndLogsOfRevision4AreRestoredWhole(t *testing.T) {
 	n.stopAndCopy(council[0], backup)
 	n.run(council[0])
 	n.healthy(council[0])
-	later, spare := n.redeem(n.errands(), n.buyVoucher(), nil), n.buyVoucher()
+	first, spare := n.redeem(n.errands(), n.buyVoucher(), nil), n.buyVoucher()
+	n.kill(council...)
+	from := backup
+	for _, m := range council {
+		check(t, os.RemoveAll(filepath.Join(m.Dir, "data")))
+		if said, err := exec.Command(n.program, "restore", "--dir", m.Dir, "--network", n.file(), from).CombinedOutput(); err != nil {
+			t.Fatalf("%s%v", said, err)
+		}
+		from = filepath.Join(council[0].Dir, recovery.OriginFile)
+	}
+	n.run(council...)
+	n.healthy(council...)
+	later := n.redeem(n.errands(), n.buyVoucher(), nil)
 
 	n.kill(slices.Concat(council, witnesses)...)
 	for _, m := range slices.Concat(council, witnesses) {
 		m.program = ""
 	}
 	n.run(witnesses...)
-	n.restoreWhole(backup, council...)
+	n.restoreWholeWith([]string{"--again"}, backup, council...)
+	n.remembers(first)
 	n.remembers(later)
 	n.redeem(n.errands(), spare, nil)
 }

@@ -29,13 +29,17 @@ func (n *network) pruneLogs() {
 
 // restoreWhole erases the stopped members' data, restores a backup, which must lose nothing, and starts them.
 func (n *network) restoreWhole(backup string, council ...*member) {
+	n.restoreWholeWith(nil, backup, council...)
+}
+
+func (n *network) restoreWholeWith(flags []string, backup string, council ...*member) {
 	for _, m := range council {
 		check(n.t, os.RemoveAll(filepath.Join(m.Dir, "data")))
 	}
 	for _, m := range council[:n.rosters().Roster().Threshold] {
 		var said []byte
 		eventually(n.t, "an operator declares the restore", func() (err error) {
-			said, err = hopscotch(n.t, "restore", "--dir", m.Dir, "--network", n.file(), backup)
+			said, err = hopscotch(n.t, slices.Concat([]string{"restore", "--dir", m.Dir, "--network", n.file()}, flags, []string{backup})...)
 			return err
 		})
 		check(n.t, contains(said, "Nothing is lost"))

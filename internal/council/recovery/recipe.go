@@ -99,6 +99,9 @@ func cutRecipe(parcel []byte) (recipe, blocks []byte) {
 
 // follow adds to an extract all that the logs have after it. It returns that of the latest era which it can reach, and its last state.
 func (l *logs) follow(ctx context.Context, x *ledger.Extract) (_ *ledger.Extract, s *state.State, added int64, err error) {
+	if _, err := eraOf(x, l.network); err != nil {
+		return nil, nil, 0, err
+	}
 	eras, reached := erasOf(l.network), map[string]*ledger.Extract{}
 	for i, e := range eras {
 		if e.chain != x.Chain {
