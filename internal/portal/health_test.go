@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -132,4 +133,29 @@ func TestAGatewayThatIsCutOffIsUnhealthy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 4372. It has no sibling to send the relay to.
+func TestAPortalThatMissesAWholeShardIsUnhealthy(t *testing.T) {
+	inWorldWith(t, 1, 100*time.Second, func(w *world) {
+		portal := w.portals[0]
+		portal.crash()
+		portal.Metrics = metrics.New()
+		portal.start()
+		health := func() string {
+			page := httptest.NewRecorder()
+			portal.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+			return page.Body.String()
+		}
+		time.Sleep(3 * time.Second)
+		var once sync.Once
+		w.losesItsShards(func(_ *testRelay, lost []*process) {
+			once.Do(func() {
+				w.cutOff(lost, portal)
+				w.await("the alarm", lease+95*time.Second, func() bool { return strings.Contains(health(), "no node of one shard") })
+				w.setCut(nil)
+				w.await("its recovery", 30*time.Second, func() bool { return !strings.Contains(health(), "nodes: ") })
+			})
+		})
+	})
 }

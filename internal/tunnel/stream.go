@@ -3,6 +3,7 @@ package tunnel
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -41,6 +42,8 @@ type Stream struct {
 	moved   <-chan struct{}
 	session *session
 	client  *Client
+
+	answered atomic.Bool
 }
 
 type groupKey struct{}
@@ -99,6 +102,9 @@ func Heard(ctx context.Context, conn net.Conn) bool {
 	return ok && m.Heard(ctx)
 }
 
+// Answered reports whether a byte has been read from it.
+func (s *Stream) Answered() bool { return s.answered.Load() }
+
 // Usage returns a connection's [mux.Stream.Usage]. One that does not go through the tunnel is not open.
 func Usage(conn net.Conn) (bytes int64, open bool) {
 	if s, ok := conn.(interface{ Usage() (int64, bool) }); ok {
@@ -109,6 +115,9 @@ func Usage(conn net.Conn) (bytes int64, open bool) {
 
 func (s *Stream) Read(p []byte) (int, error) {
 	n, err := s.Stream.Read(p)
+	if n > 0 {
+		s.answered.Store(true)
+	}
 	return n, refusalIn(err)
 }
 

@@ -730,8 +730,34 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3083](3083-a-relay-on-a-full-line.md) A relay on a line of 6 KB/s was now and then replaced: its portal's own handshakes filled the line.
 - [3220](3220-dials-that-never-left.md) Starved phones paid to leave sound relays: their dials had never left.
 - [3461](3461-starved-phones-drain-late.md) Starved phones miss their trial's time for a relay (open).
+- [3145](3145-strangers-kept-a-release-from-servers.md) Strangers kept a release from the servers.
+- [4108](4108-a-restart-behind-nat.md) A self-update behind NAT pauses downloads for about 3 s (open), and three other leads.
+- [4389](4389-a-bad-release-stayed.md) A release that panicked or hung kept relays down (with 4390, 4306 and 4357).
+- [4303](4303-the-wait-was-a-files-date.md) The wait before a self-update was read from a date (with 4551).
+- [4156](4156-the-spare-key-was-dropped.md) `deploy/release` dropped the spare key (with 4558).
+- [4154](4154-a-release-filled-the-disk.md) A release filled a server's disk.
+- [4103](4103-update-showed-an-address.md) `update` showed addresses to gateways (with 4375).
+- [4308](4308-a-restart-dropped-settings.md) A restart dropped settings that came through a pipe (with 4158).
+- [4155](4155-published-but-not-offered.md) "Published", of a release that nobody offered (with 4554 and 4153).
+- [4374](4374-a-withheld-release.md) A release that was named and withheld stalled updates (with 4307).
 - [3221](3221-an-answer-just-before-a-block.md) On a lossy line, one answer just before a block kept people for two minutes.
 - [3550](3550-trying-to-break-the-new-rules-for-paying.md) Trying to break the new rules for paying: dials that never leave held someone for ever, and behind NAT a portal's stall was added to a passing fault (3551).
+- [4412](4412-a-short-fault-at-a-launch.md) A fault of 2 s at a launch cost a voucher, once three people had left the relay.
+- [4051](4051-invite-took-the-users-own-voucher.md) `invite` gave away the voucher that its cut-off user had just solved.
+- [4356](4356-spares-after-a-long-outage.md) Clients passed over, and then deleted, spares that the council would have taken.
+- [4252](4252-no-dial-without-tls.md) Outages, proxies and borders made clients dial their relays without TLS (also 2442 and 4377).
+- [4050](4050-a-look-that-was-lost.md) A successor, and a move in a lane without credit, gave people the look that they had paid to leave (also 4650).
+- [4359](4359-starved-relays-were-replaced.md) Running relays on starved machines were replaced (also 4200, 4361 and 4366).
+- [4391](4391-an-exit-that-carries-nothing.md) An exit that connected and carried nothing said `ok`, and kept its people.
+- [4360](4360-a-far-sibling.md) A relay behind NAT could not reach a sibling that was over 0.8 s away (also 4417).
+- [4416](4416-outages-far-apart.md) Outages that were far apart added up, and replaced a sound relay.
+- [4371](4371-one-leaver.md) One person who left made a sound relay say `blocked`.
+- [4202](4202-no-portal-for-minutes.md) An attached relay went on saying that it could reach no portal.
+- [4372](4372-a-missed-shard.md) A portal that missed a whole shard said `ok`.
+- [4553](4553-notices-at-a-stop.md) A portal's clean stop dropped its newest notices.
+- [4557](4557-refusals-on-windows.md) On Windows no refusal was recognised.
+- [4762](4762-no-reserve.md) With no reserve, a dead relay's people paid for a relay that could have succeeded it.
+- [4763](4763-a-dead-reserve-behind-nat.md) Dead relays behind NAT stayed in the reserve, and used up a home's budget.
 - [4005](4005-a-restore-forgot-revocations.md) A whole restore forgot revocations, and armings (4004).
 - [4152](4152-a-mark-in-the-reserve.md) A byte-order mark in `reserve` brought a blocked front back.
 - [4250](4250-long-headers-ended-a-shared-connection.md) One visitor's long header ended a connection that others share.
@@ -740,7 +766,13 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4255](4255-late-handshakes-froze-a-client.md) Late handshakes froze a client for good.
 - [4257](4257-a-fronts-word-ruled-ways-out.md) A front's "busy", or a forged alert, ruled ways out: bugs 4256 to 4258.
 - [4555](4555-panics-were-swallowed.md) Gateways and lifelines swallowed panics.
+- [2963](2963-a-starved-client-has-no-evidence.md) Starved clients, and those whose path was only late, paid to leave sound relays (also 4415).
+- [4413](4413-time-that-was-not-watched.md) An outage between trials counted towards a fault's 5 s, and the last trial was cut short (also 4414).
+- [4052](4052-a-stall-was-called-a-freeze.md) One short stall made `status` say for good that the line freezes.
+- [4840](4840-connected-while-no-site-answers.md) `status` and `doctor` said that all was well while no site sent a byte (the client's part of 4391).
 - [4700](4700-a-mended-clock-moved-the-time.md) A slow clock that was mended by hand put the network's time ahead by its whole error.
 - [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
 - [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
 - [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
+- [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
+- [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.

@@ -66,6 +66,7 @@ type Config struct {
 	// LookupFront, if not nil, asks the resolver that Host's dials use.
 	LookupFront gatewayhttp.Lookup
 	Proxied     bool // see machine.Now
+	WithoutTLS  bool // likewise
 }
 
 // ErrClosed is returned by a Client that has been closed.
@@ -112,6 +113,7 @@ type Client struct {
 	onNetwork    context.Context // see presentNetwork
 	leaveNetwork context.CancelFunc
 	survey       *lineSurvey // the latest, if any
+	sites        sites       // since the tunnel was last given a connection
 
 	driver
 	tickets          usedTickets
@@ -231,6 +233,9 @@ func (c *Client) Close() error {
 	c.cancel()
 	c.mu.Unlock()
 	c.wg.Wait()
+	c.mu.Lock()
+	c.shortage.watch(nil, false)
+	c.mu.Unlock()
 	c.tunnel.Close()
 	if c.servers != nil {
 		c.servers.Close()
@@ -300,8 +305,13 @@ func (c *Client) Dial(ctx context.Context, target string) (*tunnel.Stream, error
 		if err := c.Connect(ctx); err != nil {
 			return nil, err
 		}
-		if stream, err := c.tunnel.Open(ctx, target); !errors.Is(err, tunnel.ErrDown) {
-			return stream, err
+		if stream, err := c.tunnel.Open(ctx, target); err == nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.sites = c.sites.with(target, stream)
+			return stream, nil
+		} else if !errors.Is(err, tunnel.ErrDown) {
+			return nil, err
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,6 +46,7 @@ const worldEpoch, worldIP = 5, "192.0.2.1"
 // A world is a network that a test can make lie: gateways' sockets, relays and
 // a portal, with a scripted council and shard behind them.
 type world struct {
+	meter   host.Meter // of its clients
 	t       *testing.T
 	host    *host.Host // of every party
 	council recordtest.Council
@@ -89,13 +91,16 @@ type relay struct {
 	watched time.Time // since when
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T, changes ...func(*record.Params)) *world {
 	w := &world{
 		t: t, host: memnet.New(100 * time.Microsecond).Host(worldIP), servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{}, owners: map[record.Key]record.Key{},
 		records: map[uint64][][]byte{}, relays: map[uint64][]*relay{}, blocked: map[string]bool{},
 	}
 	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
 	roster.Params.PuzzleKiB, roster.Params.ClientEffort, roster.Gateways = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, nil
+	for _, change := range changes {
+		change(&roster.Params)
+	}
 	for n := range 2 {
 		server := w.serveTLS(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
@@ -145,6 +150,11 @@ func (w *world) newPortal(operator string) *tunnelserver.Server {
 func trueTime() timebound.Span { return timebound.Exactly(time.Now()) }
 
 func (w *world) dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
+	if strings.HasSuffix(target, ":9") {
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, far)
+		return near, nil
+	}
 	if target != "echo:7" {
 		return w.host.Dial(ctx, target)
 	}
@@ -425,6 +435,7 @@ func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *c
 
 func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration) *connect.Client {
 	cfg.Store, cfg.Host = d, &host.Host{
+		Meter:   &w.meter,
 		NowFunc: func() time.Time { return time.Now().Add(clockError) },
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 			var blocked bool

@@ -8,8 +8,10 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/household"
 	"example.com/hopscotch/internal/panel"
+	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/statuspage"
+	"example.com/hopscotch/internal/update"
 )
 
 var pageCommand = cli.Command{
@@ -51,7 +53,7 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 		defer progress.ReportStopped(p.Dir)
 		chosen := *c
 		chosen.link, chosen.overDNS = choice.Link, c.overDNS || dnsConsent(choice.OverDNS)
-		chosen.started = started
+		chosen.started, chosen.withoutTLS = started, c.withoutTLS || choice.WithoutTLS
 		return chosen.run(ctx, p)
 	}
 	progress.ReportStopped(p.Dir)
@@ -61,6 +63,10 @@ func (c *connection) runPanel(ctx context.Context, p cli.Process) error {
 	if statuspage.URL(p.Dir) == "" {
 		return errors.New(`there is no page to open; "hopscotch connect LINK" needs none`)
 	}
+	go update.Beat(ctx, func() bool {
+		controls.Page(phrase.English) // It returns unless the page or its client has hung.
+		return true
+	})
 	connectAtOnce(p.Dir, controls.Press)
 	showPage(ctx, p.Dir)
 	<-ctx.Done()

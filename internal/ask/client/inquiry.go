@@ -92,8 +92,8 @@ func (m *Machine) endInquiry() {
 
 // accused returns the relay that the evidence is about.
 func (m *Machine) accused() record.Key {
-	if named := m.inquiry.word.Relay; named != (record.Key{}) {
-		return named
+	if q := m.inquiry; q != nil && q.word.Relay != (record.Key{}) {
+		return q.word.Relay
 	}
 	if relays := m.paths.Relays(); len(relays) > 0 {
 		slices.Reverse(relays) // Of two that registered together, the one that was found later.
@@ -110,13 +110,16 @@ func (m *Machine) gather() Evidence {
 	if since := relay.Unanswered; relay.Frozen && line.lossy() && !since.IsZero() && m.step.Past(since.Add(timing.Settle)) {
 		relay.Dialled, relay.Lost = since, machine.Latest(relay.Lost, since)
 	}
+	unfit := m.starved
+	if relay.OverUDP { // Controls go over TCP, which has buffers of its own, and repeats what is lost.
+		unfit = machine.Latest(unfit, m.dropped)
+	}
 	return Evidence{
 		Now: m.step.Now, Word: q.word, Fact: q.fact, Line: line, Relay: relay,
-		Unserved: m.unserved, Excused: q.excused, HeldUp: m.heldUp, Proof: q.verdict.Proof,
+		Unserved: m.unserved, Excused: q.excused, Unfit: unfit, HeldUp: m.heldUp, Proof: q.verdict.Proof,
 		Trickles: m.trickle.proven(m.step.Time) && relay.Connected,
 		Blamed:   q.leaving != nil && *q.leaving == message.ForBlock,
 		Indirect: m.resolves || relay.Punched,
-		Resumed:  m.resumed,
 		Thinned:  m.unserved.Thinned && !m.step.Past(m.thinUntil),
 	}
 }
@@ -153,6 +156,9 @@ func (m *Machine) weigh() []machine.Rule {
 	}
 	if m.paths.Untested() && q.carrying() {
 		rules = append(rules, machine.Rule{At: m.step.Time, Do: m.paths.Test})
+	}
+	if m.controls.ID != 0 && m.controls.open.sparse && m.paths.HasLifeline() { // What that delivers meanwhile shows the line, if the control is late.
+		rules = append(rules, machine.Rule{At: m.step.Time.Add(unwatched / 2)})
 	}
 	if !m.step.Past(q.verdict.At) {
 		rules = append(rules, machine.Rule{At: q.verdict.At})

@@ -31,20 +31,22 @@ type Machine struct {
 	paths  *paths.Machine
 	decide func(Evidence) Verdict // Decide, but for tests that plant a flaw
 
-	late      time.Duration // of the last step that was due
-	hasHome   bool
-	newcomer  bool // see saved.Paths
-	failures  reach.Log
-	unserved  saved.Unserved
-	inquiry   *inquiry // nil unless the home's relays are in doubt
-	controls  controls
-	trickle   trickle
-	crawls    int       // the connection's, when it was last heard of
-	delivered uint64    // likewise
-	resolves  bool      // dials on this network wait for its resolver
-	filtered  bool      // see noteFiltering
-	resumed   bool      // see Evidence
-	thinUntil time.Time // see Evidence.Thinned
+	late        time.Duration // of the last step that was due
+	hasHome     bool
+	newcomer    bool // see saved.Paths
+	failures    reach.Log
+	unserved    saved.Unserved
+	inquiry     *inquiry // nil unless the home's relays are in doubt
+	controls    controls
+	trickle     trickle
+	crawls      int       // the connection's, when it was last heard of
+	delivered   uint64    // likewise
+	resolves    bool      // dials on this network wait for its resolver
+	filtered    bool      // see noteFiltering
+	offersPlain bool      // see notePlain
+	thinUntil   time.Time // see Evidence.Thinned
+
+	starved, dropped time.Time // when it last was, and when its machine last did: see machine.Now
 
 	look, move machine.Task
 	heldUp     time.Time    // see Evidence
@@ -80,10 +82,17 @@ func (m *Machine) Step(now machine.Now, event machine.Event) (actions []machine.
 	if !now.Due.IsZero() && m.step.Past(now.Due) {
 		m.noteLateness(now.Time.Sub(now.Due))
 	}
+	if now.Starved {
+		m.starved = now.Time
+	}
+	if now.Dropping {
+		m.dropped = now.Time
+	}
 	m.controls.noteHeard(now.Line)
 	m.take(event)
 	next = m.step.Run(m.rules)
 	m.noteFiltering()
+	m.notePlain()
 	return m.step.Actions, next
 }
 
@@ -212,7 +221,7 @@ func (m *Machine) thinned(e machine.Thinned) {
 
 func (m *Machine) forgetLine() {
 	m.endInquiry()
-	m.controls, m.look, m.resumed = controls{}, machine.Task{ID: m.look.ID}, true
+	m.controls, m.look = controls{}, machine.Task{ID: m.look.ID}
 }
 
 // tunnelChanged forgets the failures that the connection's traffic has disproved.
@@ -300,7 +309,7 @@ func (m *Machine) moveAt() time.Time {
 	if m.hasHome && (m.inquiry == nil || m.inquiry.verdict.Lacks != Nothing || !m.paths.Adrift() && !m.trickle.proven(m.step.Time)) {
 		return machine.Never
 	}
-	if m.blamesTheWay() {
+	if m.step.WithoutTLS && m.blamesTheWay() {
 		return machine.Latest(m.mayPayAt(), m.paths.EveryWayFailedAt(m.accused()))
 	}
 	return m.mayPayAt()
@@ -309,7 +318,7 @@ func (m *Machine) moveAt() time.Time {
 func (m *Machine) beginMove() {
 	move := machine.Move{ID: m.move.Begin(m.step), Log: m.failures, From: m.home()}
 	if q := m.inquiry; q != nil {
-		move.Relay, move.Reason = q.word.Relay, q.verdict.Reason
+		move.Relay, move.Reason, move.Evidence = q.word.Relay, q.verdict.Reason, q.evidence.Describe(q.verdict.Reason)
 	}
 	m.move.Failure = nil
 	m.step.Do(move)
@@ -319,7 +328,7 @@ func (m *Machine) beginMove() {
 func (m *Machine) home() reach.Home {
 	h := reach.Home{Newcomer: m.newcomer}
 	if relays := m.paths.Relays(); len(relays) > 0 {
-		h.Way, h.Filtered = wayOf(relays[0]), m.paths.OnlyAddressAnswers()
+		h.Way, h.Filtered = wayOf(relays[0]), m.paths.OnlyAddressAnswers() && !m.step.Proxied
 	}
 	return h
 }
