@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/hopscotch/internal/council/recovery"
 )
@@ -58,7 +57,7 @@ func TestABackupAndLogsOfRevision4AreRestoredWhole(t *testing.T) {
 	n.redeem(n.errands(), spare, nil)
 }
 
-// Only the folder is left of a server of that release. It is believed, unless it has been copied.
+// Only the folder is left of a server of that release. Nothing shows whether it is a copy (bug 5060).
 func TestALogCopyOfRevision4IsRestoredWhole(t *testing.T) {
 	need(t, "git")
 	s := &standalone{network: newNetwork(t), ip: netip.AddrFrom4([4]byte{127, byte(1 + rand.N(240)), 99, byte(2 + rand.N(253))})}
@@ -83,20 +82,17 @@ func TestALogCopyOfRevision4IsRestoredWhole(t *testing.T) {
 
 	s.program = ""
 	s.launch()
-	restore := func() ([]byte, error) {
-		return hopscotch(t, "restore", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json"), backup)
+	restore := func(flags ...string) ([]byte, error) {
+		return hopscotch(t, slices.Concat([]string{"restore", "--dir", council.Dir, "--network", filepath.Join(s.dir, "network.json")}, flags, []string{backup})...)
 	}
-	time.Sleep(3 * time.Second) // Without a stamp, a copy is known by being made later than it was written.
-	check(t, exec.Command("sh", "-c", `mv "$0" "$0.original" && cp -a "$0.original" "$0"`, folder).Run())
-	eventually(t, "a copy of the folder is refused", func() error {
+	eventually(t, "the operator is asked whether it is the original", func() error {
 		said, err := restore()
 		if err == nil {
 			t.Fatalf("it was believed:\n%s", said)
 		}
-		return contains([]byte(err.Error()), "log-copy has a new disk")
+		return contains([]byte(err.Error()), "add --vouch")
 	})
-	check(t, exec.Command("sh", "-c", `rm -r "$0" && mv "$0.original" "$0"`, folder).Run())
-	if said, err := restore(); err != nil || !strings.Contains(string(said), "Nothing is lost") {
+	if said, err := restore("--vouch"); err != nil || !strings.Contains(string(said), "Nothing is lost") {
 		t.Fatalf("%s%v", said, err)
 	}
 	s.remembers(later)

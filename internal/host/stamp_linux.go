@@ -2,15 +2,15 @@ package host
 
 import (
 	"fmt"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // birth returns when a file was made or, where the system does not tell that, what else sets it apart from earlier ones.
 func birth(path string) string {
-	if born, known := Born(path); known {
-		return fmt.Sprintf("born %d.%09d", born.Unix(), born.Nanosecond())
+	var s unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &s) == nil && s.Mask&unix.STATX_BTIME != 0 {
+		return fmt.Sprintf("born %d.%09d", s.Btime.Sec, s.Btime.Nsec)
 	}
 	return incarnation(path)
 }
@@ -25,11 +25,4 @@ func incarnation(path string) string {
 		return ""
 	}
 	return fmt.Sprint("inode ", s.Ino)
-}
-
-// Born returns when a file was made, if its disk tells that.
-func Born(path string) (_ time.Time, known bool) {
-	var s unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &s)
-	return time.Unix(s.Btime.Sec, int64(s.Btime.Nsec)), err == nil && s.Mask&unix.STATX_BTIME != 0
 }

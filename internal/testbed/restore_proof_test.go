@@ -126,20 +126,32 @@ func TestARestoreHearsOfAnAmendmentThatOnlyPortalsHave(t *testing.T) {
 	})
 }
 
-// Bug 4161.
+// Bugs 4161 and 5063. The folder is out of reach for a restore, and is then given up.
 func TestARestoreNeedsNoLogCopyIfTheWitnessesAreEnough(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	testbed.Run(t, loneServer, func(w *testbed.World) {
-		member := w.Members[0]
-		linkLogCopy(w, member, t.TempDir())
+		member, folder, witnesses := w.Members[0], filepath.Join(t.TempDir(), "log"), slices.Concat(w.Gateways, w.Portals)
+		check(w, os.Mkdir(folder, 0o700))
+		linkLogCopy(w, member, folder)
 		backup := member.BackUp()
 		join(w)
 		loseCouncil(w)
-		linkLogCopy(w, member, filepath.Join(t.TempDir(), "not mounted"))
+		linkLogCopy(w, member, folder)
+		check(w, os.Rename(folder, folder+".away"))
 		if said, err := member.Restore(backup); err != nil || !strings.Contains(said, nothingLost) {
-			t.Error(said, err)
+			t.Fatal(said, err)
 		}
+		check(w, os.Remove(filepath.Join(member.Dir(), recovery.LogCopyLink)))
+		member.Start()
+		join(w)
+		check(w, os.Rename(folder+".away", folder))
+		time.Sleep(2 * time.Second)
+		loseCouncil(w)
+		witnesses.LoseDisk()
+		witnesses.Start()
+		linkLogCopy(w, member, folder)
+		expectRefusal(w, member, backup, "is not up to date", vouch)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -212,7 +213,24 @@ func TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup(t *testing.T) {
 		if again := (&list{size: 4}); x.Replay(members, again) != nil || !slices.Equal(again.entries(), got.entries()) {
 			t.Error("another operator cannot check the result")
 		}
+
+		// Bug 5061.
+		err = x.UpTo(backup).Extend(members, otherRules{&list{size: 4}}, func(offer Offer) { offer(slices.Concat(all.Blocks...)) })
+		if !errors.Is(err, ErrOtherRules) {
+			t.Error("a program that applies them otherwise goes on: ", err)
+		}
 	})
+}
+
+// otherRules draws another result from one entry.
+type otherRules struct{ *list }
+
+func (m otherRules) Apply(block [32]byte, entries [][]byte) []byte {
+	digest := m.list.Apply(block, entries)
+	if m.holds("a genuine entry") {
+		return []byte("another")
+	}
+	return digest
 }
 
 // forgeAlone returns a well-formed block to follow a height, which only one member has signed.

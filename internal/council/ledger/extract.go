@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -19,6 +20,19 @@ type player struct {
 	height       int64
 	before       []byte // the last block's hash
 	voters, next *types.ValidatorSet
+	results      []byte // the hash that the next block must confirm, or nil
+}
+
+// ErrOtherRules means that a replay has not come to the state that the council did.
+var ErrOtherRules = errors.New("the council drew other results from it than this program does: use the newest hopscotchd, and if this is that, report the bug")
+
+// isExact reports whether a Machine's next digest must be the council's. See Audited.Reconcile.
+func isExact(m Machine) bool {
+	if migrating, is := m.(*Migrating); is {
+		return migrating.switched() && isExact(migrating.present)
+	}
+	rules, has := m.(interface{ Upgraded() bool })
+	return !has || rules.Upgraded()
 }
 
 // play applies a block, or else changes nothing.
@@ -27,8 +41,15 @@ func (p *player) play(block *types.Block, commit *types.Commit) error {
 		p.voters.VerifyCommitLight(p.chain, commit.BlockID, p.height+1, commit) != nil {
 		return fmt.Errorf("block %d is not one that the council decided", p.height+1)
 	}
-	p.height, p.before = p.height+1, block.Hash()
-	p.machine.Apply([32]byte(block.Hash()), block.Txs.ToSliceOfBytes())
+	if p.results != nil && !bytes.Equal(p.results, block.LastResultsHash) {
+		return fmt.Errorf("block %d: %w", p.height, ErrOtherRules)
+	}
+	exact := isExact(p.machine)
+	digest := p.machine.Apply([32]byte(block.Hash()), block.Txs.ToSliceOfBytes())
+	p.height, p.before, p.results = p.height+1, block.Hash(), nil
+	if exact {
+		p.results = types.NewResults(results(len(block.Txs), digest)).Hash()
+	}
 	p.voters, p.next = p.next, validatorsOf(p.machine)
 	return nil
 }
@@ -89,7 +110,7 @@ func (x *Extract) load(members []Key, m Machine) (*player, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &player{x.Chain, m, state.LastBlockHeight, state.LastBlockID.Hash, state.Validators, state.NextValidators}, nil
+	return &player{x.Chain, m, state.LastBlockHeight, state.LastBlockID.Hash, state.Validators, state.NextValidators, nil}, nil
 }
 
 func (x *Extract) play(members []Key, m Machine) (_ *player, err error) {
@@ -161,11 +182,14 @@ func (x *Extract) Extend(members []Key, m Machine, gather func(Offer)) (err erro
 		return err
 	}
 	defer recoverError(&err)
-	own := len(x.blocks)
+	own, diverged := len(x.blocks), error(nil)
 	gather(func(blocks []byte) (first, last int64) {
 		return eachBlock(blocks, func(block *types.Block, commit *types.Commit) {
-			if block.Height == p.height+1 {
-				x.add(p, block, commit)
+			if block.Height != p.height+1 {
+				return
+			}
+			if err := x.add(p, block, commit); errors.Is(err, ErrOtherRules) {
+				diverged = err
 			}
 		})
 	})
@@ -173,20 +197,25 @@ func (x *Extract) Extend(members []Key, m Machine, gather func(Offer)) (err erro
 	for n := len(x.blocks); n > own && !x.isVouched(decodeCommit(x.commits[n-1]), members); n-- {
 		x.blocks, x.commits = x.blocks[:n-1], x.commits[:n-1]
 	}
-	return nil
+	return diverged
 }
 
 // add adds a block if it is the next, and fits in an extract.
-func (x *Extract) add(p *player, block *types.Block, commit *types.Commit) {
+func (x *Extract) add(p *player, block *types.Block, commit *types.Commit) error {
 	pb, err := block.ToProto()
 	if err != nil {
-		return
+		return err
 	}
 	data, err := pb.Marshal()
 	votes := encodeCommit(commit)
-	if err == nil && len(votes) <= MaxCheckpoint && p.play(block, commit) == nil {
-		x.blocks, x.commits = append(x.blocks, data), append(x.commits, votes)
+	if err != nil || len(votes) > MaxCheckpoint {
+		return errors.New("the block would not fit in an extract")
 	}
+	if err := p.play(block, commit); err != nil {
+		return err
+	}
+	x.blocks, x.commits = append(x.blocks, data), append(x.commits, votes)
+	return nil
 }
 
 // Span is an Offer that takes nothing.

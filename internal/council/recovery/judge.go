@@ -11,6 +11,7 @@ import (
 // The proof that a restore is whole.
 //
 //  1. The chain runs unbroken from the backup to its end: each block names the last one's hash, and the council signed it.
+//     Each also confirms the state that the last one led to.
 //  2. Nobody is told anything that must last until a threshold of members have each said it.
 //  3. An honest member says it only once a quorum of witnesses have its checkpoint for that block, and so has its log-copy.
 //  4. So if enough witnesses to meet every such quorum still have a checkpoint on the chain, or its log-copy has, that member said nothing later.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
@@ -88,29 +87,16 @@ func logCopyReader(dir string, n *record.Network) blocklog.Reader {
 const copyLag = 32
 
 // copyProvenance says what the checkpoint in the copy is worth to a restore, which has come from one mark to another.
-func copyProvenance(dir string, t testimony, stamped bool, from, end mark, endTime time.Time) provenance {
-	stamped = stamped || writtenBy(copyCheckpoint(dir, t.member), endTime)
+func copyProvenance(dir string, t testimony, stamped bool, from, end mark) provenance {
 	elsewhere, ahead := !host.SameDisk(dir, filepath.Join(dir, LogCopyLink)), from.isBefore(t)
 	inUse := mark{end.era, end.height - copyLag}.isBefore(t) // Otherwise the member may have gone on without it.
 	switch {
 	case stamped && inUse && (elsewhere || ahead):
 		return original
-	case stamped, elsewhere && ahead: // Some mounts give a file another identity each time, so that no stamp lasts.
+	case stamped, ahead: // Earlier programs made no stamp, and on some mounts none lasts.
 		return likely
 	}
 	return doubtful
-}
-
-// writtenBy stands in for the stamp that earlier programs did not make. It reports whether a file
-// without one was made when it was written, and that was not long after some time. A copy is made later.
-func writtenBy(path string, t time.Time) bool {
-	file, readErr := os.ReadFile(path)
-	info, statErr := os.Stat(path)
-	born, known := host.Born(path)
-	if readErr != nil || statErr != nil || !known || blocklog.IsStamped(file) {
-		return false
-	}
-	return born.Sub(info.ModTime()).Abs() < 2*time.Second && born.Sub(t) < 30*time.Second
 }
 
 // showLogCopy gives the member the copy's rosters and checkpoint, by which it finds out if the whole server

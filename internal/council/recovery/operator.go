@@ -216,7 +216,7 @@ func (r *Restore) prove(l *logs, x *ledger.Extract, s *state.State, from mark) e
 	if _, sits := s.Network().Roster().MemberByKey(r.Seed.Signer().Key()); !sits {
 		return errNewMember
 	}
-	return l.explain(e, verdict, r.Backup)
+	return l.explain(e, verdict)
 }
 
 // checkWhole returns why another operator's origin file may lack something, or nil.
@@ -294,6 +294,9 @@ func (r *Restore) signAmendment(ctx context.Context, origin []byte, next *record
 
 func (r *Restore) declare(ctx context.Context, origin []byte, made *recipe) error {
 	if err := CheckEra(r.Dir, r.Source.Network, origin, r.Now()); err != nil {
+		return err
+	}
+	if err := noteFolders(r.Dir, func(string) bool { return false }); err != nil { // The link may be removed before the member starts.
 		return err
 	}
 	if err := RestoreRevocations(r.Dir, origin); err != nil {

@@ -35,13 +35,13 @@ func (t testimony) trouble() string {
 	case t.provenance == doubtful:
 		return "has a new disk, or one that was put back from a copy, or is not up to date"
 	case t.provenance == likely:
-		return "may have gone back with the backup"
+		return "cannot show that it has not gone back"
 	}
 	return ""
 }
 
 // explain adds to a verdict what is wrong with each source, and what the operator can do.
-func (l *logs) explain(e evidence, verdict error, backup string) error {
+func (l *logs) explain(e evidence, verdict error) error {
 	troubles, answered := map[string]bool{}, map[source]bool{}
 	for _, s := range l.shelves {
 		answered[s.source] = answered[s.source] || !s.silent
@@ -72,8 +72,8 @@ func (l *logs) explain(e evidence, verdict error, backup string) error {
 	} else if len(l.network.Roster().Members) == 1 {
 		advice += "\nIf the member kept its log on another disk, link that folder as " + LogCopyLink + " again."
 	}
-	if folders, _ := notedFolders(backup); len(folders) > 0 { // It is only advice.
-		advice += fmt.Sprintf("\nWhen the backup was taken, the member's log was kept in %q.", folders[0])
+	if folders, _ := notedFolders(l.dir); len(folders) > 0 { // It is only advice.
+		advice += fmt.Sprintf("\nThe member has kept its log in %q.", folders)
 	}
 	advice += "\nA newer backup may have what is missing, and so may the disk of a member, or of a portal or gateway that was replaced."
 	if e.judge(true) == nil {

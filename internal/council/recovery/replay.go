@@ -51,6 +51,7 @@ type replay struct {
 }
 
 func (m *replay) Verify(entry []byte) error { return state.Verify(m.state.Network(), entry) }
+func (m *replay) Upgraded() bool            { return m.state.Upgraded() }
 func (m *replay) Save(w io.Writer) error    { return m.state.Save(w) }
 
 func (m *replay) Load(r io.Reader) (err error) {

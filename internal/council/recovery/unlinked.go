@@ -15,53 +15,56 @@ import (
 // An operator may remove the link, or lead it elsewhere, and a backup may then bring the old one back. That folder's
 // end is no longer the council's. So the member notes each folder, and withdraws its word there as soon as it can reach it.
 
-// foldersFile, in the member's data, lists the folders whose checkpoints may still be believed.
+// foldersFile lists the folders whose checkpoints may still be believed. Like the link it is not in data, which may be lost first.
 const foldersFile = "log-copy-folders"
 
-// notedFolders returns those in a member's data, or a backup of that.
-func notedFolders(data string) (folders []string, _ error) {
-	file, err := host.ReadIfWritten(filepath.Join(data, foldersFile))
+func notedFolders(dir string) (folders []string, _ error) {
+	file, err := host.ReadIfWritten(filepath.Join(dir, foldersFile))
 	if len(file) > 0 && json.Unmarshal(file, &folders) != nil {
 		return nil, nil // The present one is noted again.
 	}
 	return folders, err
 }
 
-// followLink runs until ctx ends. A member that is not serving changes nothing: it may be waiting for a restore from that very folder.
+// followLink runs until ctx ends. A member that is not serving withdraws nothing: it may be waiting for a restore from that very folder.
 func (w *Witnesses) followLink(ctx context.Context) {
 	var disk host.Faults // of its own, since a folder is often given up because it hangs
 	defer context.AfterFunc(ctx, disk.GiveUp)()
-	for host.Sleep(ctx, calmInterval) {
-		if self, listed := w.Network.Roster().MemberByKey(w.Signer.Key()); listed && w.Ledger.Ready() {
-			_ = disk.Try(func() error { return noteFolders(w.Dir, self.ID) }) // or else in the next round
+	for more := true; more; more = host.Sleep(ctx, calmInterval) {
+		self, listed := w.Network.Roster().MemberByKey(w.Signer.Key())
+		withdrawn := func(folder string) bool {
+			return listed && w.Ledger.Ready() && disk.Try(func() error { return withdraw(folder, self.ID) }) == nil
 		}
+		_ = noteFolders(w.Dir, withdrawn) // or else in the next round
 	}
 }
 
-// noteFolders adds the folder to which the link leads, and drops each other one once its checkpoint is withdrawn.
-func noteFolders(dir string, member uint16) error {
-	data := filepath.Join(dir, "data")
-	noted, err := notedFolders(data)
+// noteFolders adds the folder to which the link leads, even if that is out of reach, and drops each other one that is withdrawn.
+func noteFolders(dir string, withdrawn func(folder string) bool) error {
+	noted, err := notedFolders(dir)
 	if err != nil {
 		return err
 	}
-	var kept []string
-	present := ""
-	if HasLogCopy(dir) {
-		if present, err = filepath.EvalSymlinks(filepath.Join(dir, LogCopyLink)); err != nil {
-			return err
-		}
-		kept = append(kept, present)
+	present, err := os.Readlink(filepath.Join(dir, LogCopyLink))
+	if err != nil && !host.NeverWritten(err) && !isDir(filepath.Join(dir, LogCopyLink)) {
+		return err
 	}
-	for _, folder := range noted {
-		if folder != present && withdraw(folder, member) != nil {
-			kept = append(kept, folder)
+	kept := slices.DeleteFunc(slices.Clone(noted), func(folder string) bool {
+		if folder == present {
+			return false
 		}
+		if !filepath.IsAbs(folder) {
+			folder = filepath.Join(dir, folder)
+		}
+		return withdrawn(folder)
+	})
+	if present != "" && !slices.Contains(kept, present) {
+		kept = append(kept, present)
 	}
 	if slices.Equal(kept, noted) {
 		return nil
 	}
-	return host.WriteJSON(filepath.Join(data, foldersFile), kept, 0o600)
+	return host.WriteJSON(filepath.Join(dir, foldersFile), kept, 0o600)
 }
 
 // withdraw marks a folder's checkpoint as partial. It fails if there is none, since the disk may not be mounted.

@@ -54,9 +54,6 @@ func (l *Log) ReadCheckpoint(member uint16, path string) (Checkpoint, error) {
 	return Checkpoint{file, err == nil && !host.Copied(stamp)}, nil
 }
 
-// IsStamped reports whether SaveCheckpoint wrote a file, and not an earlier program.
-func IsStamped(file []byte) bool { return bytes.Contains(file, []byte(stampMark)) }
-
 func (l *Log) earlierStamp(member uint16) string {
 	return filepath.Join(l.dir, fmt.Sprintf(earlierStamp, member))
 }

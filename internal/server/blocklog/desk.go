@@ -36,7 +36,13 @@ func (r Reader) verify(signed *control.Signed) (*control.AskLog, error) {
 	if _, listed := r.Network.Roster().MemberByKey(signed.From); !listed {
 		return nil, errors.New("the asker is not on the council")
 	}
-	return q, signed.Verify(r.Network.ID(), q)
+	if err := signed.Verify(r.Network.ID(), q); err != nil {
+		return nil, err
+	}
+	if q.Limit == 0 { // So asks revision 4, which would replay later blocks by its own rules, and call that whole.
+		return nil, errors.New("a restore needs a newer hopscotchd: update it")
+	}
+	return q, nil
 }
 
 func (r Reader) answer(q *control.AskLog) (*control.LogAnswer, error) {

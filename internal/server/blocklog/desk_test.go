@@ -33,9 +33,12 @@ func TestOnlyAMemberReadsALogAndNoGatewayAnswersForAPortal(t *testing.T) {
 			reply, _ := gateway(t.Context(), control.Sign(n.ID(), by, time.Now(), q))
 			return answer, reply.Decode(&answer)
 		}
-		own, passed := &control.AskLog{Member: 1, ReplyTo: box.Key()}, &control.AskLog{Portal: portal.Key(), Member: 1, ReplyTo: box.Key()}
+		own, passed := &control.AskLog{Member: 1, Limit: 1, ReplyTo: box.Key()}, &control.AskLog{Portal: portal.Key(), Member: 1, Limit: 1, ReplyTo: box.Key()}
 		if _, err := ask(stranger, own); err == nil {
 			t.Error("a stranger was answered")
+		}
+		if _, err := ask(member, &control.AskLog{Member: 1, ReplyTo: box.Key()}); err == nil { // Bug 5061.
+			t.Error("the command of revision 4 was answered")
 		}
 		if _, err := ask(member, passed); err == nil {
 			t.Error("a portal that has not called was answered for")

@@ -1,0 +1,27 @@
+# 5060, 5061, 5063: three holes in the new restore
+
+**Found by** a model that had not written [the proof](../4800-whole-needs-a-proof.md), on real processes. Each showed in two runs of two, as "Nothing is lost".
+
+## 5060: a plain copy of 259a0610's `log-copy` was believed
+
+**Cause.** That release made no stamp. The first fix of 4002 took a checkpoint for the original if it was born when it was written, within 30 s of the last block. But `cp -r` of a folder in use gives just that, since the last block is the copy's own.
+
+**Fix.** The guess is deleted. Such a folder gives its blocks, and if it knows more than the backup the operator may vouch for it. Comparing the births of its older files with the backup was considered, and is one more guess about copying tools.
+
+**Cost.** A lone server that is lost before it has run this release needs `--vouch`. **Test.** `TestALogCopyOfRevision4IsRestoredWhole`.
+
+## 5061: a replay under other rules passed
+
+**Cause.** 259a0610's command replayed revision 5's blocks by its own rules, and up to 12 people of 40 got other homes. No replay compared its results with those that the next block confirms, as a member does.
+
+**Fix.** Every replay now does, once the state has left the rules that could miscount. A mismatch is an error that `--lossy` does not pass. Witnesses refuse the earlier command, which they know by its limit of 0.
+
+**Cost.** The last block is confirmed by none. The earlier command says only that the witnesses have not answered, and a gateway and portals that are all of that release still answer it. **Tests.** `TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup`, `TestOnlyAMemberReadsALogAndNoGatewayAnswersForAPortal`.
+
+## 5063: a folder that was given up after a restore was never marked
+
+**Cause.** The list of folders was in the `data` that had been lost, and a link that led nowhere was not noted.
+
+**Fix.** The list lies beside the link. The member and the command both note where that leads, whether or not it can be reached.
+
+**Cost.** None. **Test.** `TestARestoreNeedsNoLogCopyIfTheWitnessesAreEnough`.
