@@ -19,7 +19,7 @@ The rule is `judge.go`: two pure functions, of 45 lines.
 | Later operators and a loss | Each gives `--lossy` | Otherwise the first could sign everyone's vouchers away |
 
 **Wrong guesses.**
-- An `origin` that had been used was first taken as a backup under any flags. An operator who is only late, and copies the first one's `--again --lossy`, would then have declared a rival to the living era. It is now taken only for a whole restore.
+- An `origin` that had been used was at first taken as a backup of its era. An operator who was only late then declared a rival to the living one. That and four more holes are in [5060](bugs/5060-holes-in-the-new-restore.md).
 - Asking for files by exact name would have made the command of 259a0610 find nothing at a new witness, and sign a loss.
 - The first recipe lacked the rosters' signatures: see bug 4801.
 

@@ -224,6 +224,9 @@ func TestASecondRestoreOfABackupLosesNothing(t *testing.T) {
 				loseCouncil(w)
 				expectRefusal(w, w.Members[0], backup, "add --again")
 				restoreAll(w, backup, nothingLost, again)
+				w.Members.Stop()
+				expectRefusal(w, w.Members[0], w.Members[0].Origin(), "passed already", again) // Bug 5062.
+				w.Members.Start()
 				expectSuccessor(w, newcomer)
 			})
 		})

@@ -15,6 +15,8 @@
 
 Shrinking was tried first, as the report advised. Starting from 1 MB it also cost a newcomer in a wave 0.2 to 0.3 s.
 
+On real processes at 2 Mbit/s a newcomer was served after 60 s, and each witness was sent 15 MB (one run). The script that showed the bug fills blocks by arming, which now waits for the witnesses, so that run had this wait patched out.
+
 **Cost.** One more system call for each 64 KiB of a large write. A line must give each connection 3.3 KB/s.
 
 **Tests.** `TestAWitnessCatchesUpOnASlowLine`. See also [4800](../4800-whole-needs-a-proof.md).

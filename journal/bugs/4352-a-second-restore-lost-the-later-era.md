@@ -6,7 +6,7 @@
 
 **Cause.** An era's blocks cannot be replayed without its origin, which nobody kept.
 
-**Fix.** A member that declares an era seals the origin's recipe in with its first block: a height, and the rosters and directories that were added. A restore makes the origin again, and knows it by the roster's hash. For an era of 259a0610 it guesses that nothing was added, and also takes a kept `origin` as the backup. Keeping the origin itself was rejected: it is as large as the state, and no home could be given until a quorum had it.
+**Fix.** A member that declares an era seals the origin's recipe in with its first block: a height, and the rosters and directories that were added. A restore makes the origin again, and knows it by the roster's hash. For an era of 259a0610 it guesses that nothing was added. Keeping the origin itself was rejected: it is as large as the state, and no home could be given until a quorum had it.
 
 **Cost.** A later release must save an earlier state byte for byte as that release did, or the hash differs, and the restore says that it cannot reach the era. A recipe over 4 MB is not sent.
 

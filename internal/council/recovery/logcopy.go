@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +25,7 @@ const LogCopyLink = "log-copy"
 
 const (
 	copyCheckpointFile = "checkpoint-%d"
+	mountedFile        = "log-copy-mounted" // in the member's directory: the last link that led to another disk
 	copyRostersFile    = "network.json"
 )
 
@@ -39,6 +41,25 @@ type logCopy struct {
 	near   atomic.Bool // it leads to the member's own disk
 	disk   host.Faults
 	shown  atomic.Bool // the ledger has seen its checkpoint
+}
+
+// checkDisk fails if the link leads to the member's own disk, and the same link once led to another. To write under an empty
+// mount point would leave the real folder behind, and a restore would believe that.
+func (c *logCopy) checkDisk(dir string) error {
+	link, mark := filepath.Join(dir, LogCopyLink), filepath.Join(dir, mountedFile)
+	target, _ := os.Readlink(link) // A folder in its place has none.
+	near, note := host.SameDisk(dir, link), []byte(target+"\n")
+	c.near.Store(near)
+	noted, err := host.ReadIfWritten(mark)
+	switch known := bytes.Equal(noted, note); {
+	case err != nil:
+		return err
+	case near && known:
+		return fmt.Errorf("it led to another disk, which is not mounted now. If you have moved the folder here, remove %s", mountedFile)
+	case !near && !known:
+		return host.WriteFile(mark, note, 0o600)
+	}
+	return nil
 }
 
 // HasLogCopy reports whether the member in dir may have the link, wherever that leads, or a folder in its place.
@@ -107,7 +128,10 @@ func (w *Witnesses) showLogCopy() (int64, error) {
 	err := w.copy.disk.Try(func() error {
 		checkpoint, err := logCopyReader(w.Dir, w.Network).Checkpoint(self.ID)
 		read <- checkpoint
-		return err
+		if err != nil {
+			return err
+		}
+		return w.copy.checkDisk(w.Dir)
 	})
 	if err != nil {
 		return 0, err
@@ -179,7 +203,6 @@ func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 	w.mu.Unlock()
 	folder, rosters := filepath.Join(w.Dir, LogCopyLink), w.Network.File()
 	err = w.copy.disk.Try(func() error {
-		w.copy.near.Store(host.SameDisk(w.Dir, folder))
 		if err := writeIfChanged(filepath.Join(folder, copyRostersFile), rosters); err != nil || stretch.Last <= has {
 			return err
 		}

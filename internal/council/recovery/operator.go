@@ -137,14 +137,10 @@ func (r *Restore) checkRoster(newest *record.Roster) error {
 	if err := r.checkRules(newest); err != nil {
 		return err
 	}
-	if !Superseded(r.Backup, r.Source.Network) || r.Again {
-		return nil
+	if Superseded(r.Backup, r.Source.Network) && !r.Again {
+		return fmt.Errorf("the council has been restored since %s was copied, and a member joins era %d by being started. If that era is lost too, and has no backup, add --again", r.Backup, newest.Era)
 	}
-	what := fmt.Sprintf("the council has been restored since %s was copied", r.Backup)
-	if !isDir(r.Backup) {
-		what = "this restore has passed already"
-	}
-	return fmt.Errorf("%s, and a member joins era %d by being started. If the council has been lost again, and there is no newer backup, add --again", what, newest.Era)
+	return nil
 }
 
 func (r *Restore) skips(g record.Gateway) bool { return slices.Contains(r.Without, g.URL) }
@@ -178,8 +174,7 @@ func (r *Restore) hangUp() {
 // gather opens the logs. If this operator makes the origin, it adds their blocks to the backup, and to the network any rosters that those pass.
 func (r *Restore) gather(ctx context.Context, f *findings) (err error) {
 	n := r.Source.Network
-	// An origin that has been used is a backup of its era. It is not taken for a loss, since this operator may only be late, and that era alive.
-	if f.backup == nil && !r.Unchecked && (isDir(r.Backup) || Superseded(r.Backup, n) && !r.Lossy) {
+	if f.backup == nil && !r.Unchecked && isDir(r.Backup) {
 		if f.backup, err = OpenBackup(r.Backup, n); err != nil {
 			return err
 		}

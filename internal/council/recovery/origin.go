@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -124,11 +123,10 @@ func addRosters(path string, n *record.Network) error {
 	return err
 }
 
-// Superseded reports whether path is a copy of a data directory from before the newest restore, or an origin that has been used.
+// Superseded reports whether path is a copy of a data directory from before the newest restore.
 func Superseded(path string, n *record.Network) bool {
 	_, known, err := openBackup(path, n)
-	_, origin := begunFrom(path, n)
-	return err == nil && known.Roster().Era < n.Roster().Era || origin != nil
+	return err == nil && known.Roster().Era < n.Roster().Era
 }
 
 // ReadBackup returns the state in a copy of a member's data directory, of the newest era that it has. It checks nothing.
@@ -155,30 +153,14 @@ type Backup struct {
 
 var errUnasked = errors.New("no witness has been asked")
 
-// OpenBackup reads a copy of a member's data directory, or the origin file of an era that has begun.
+// OpenBackup reads a copy of a member's data directory.
 func OpenBackup(path string, n *record.Network) (*Backup, error) {
-	if e, origin := begunFrom(path, n); origin != nil {
-		return &Backup{extract: ledger.FromOrigin(e.chain, origin), from: mark{era: e.first.Era}, loss: errUnasked}, nil
-	}
 	dir, known, err := openBackup(path, n)
 	if err != nil {
 		return nil, err
 	}
 	c, err := ledger.ReadCopy(dir, Chain(known), ConsensusKeys(n.Roster()))
 	return &Backup{extract: c.Extract, from: mark{known.Roster().Era, c.Reached}, damage: c.Damage, loss: errUnasked}, err
-}
-
-// begunFrom returns the origin in the file at path, if an era has begun from it, and that era.
-func begunFrom(path string, n *record.Network) (era, []byte) {
-	file, _ := os.ReadFile(path) // Whoever reads it next says what is wrong.
-	origin, _ := splitOrigin(file)
-	hash := record.Hash(sha256.Sum256(origin))
-	for _, e := range slices.Backward(erasOf(n)) {
-		if e.first.Origin == hash {
-			return e, origin
-		}
-	}
-	return era{}, nil
 }
 
 // origin makes an origin file, with all that the council has published since.

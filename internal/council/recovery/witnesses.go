@@ -239,7 +239,7 @@ func (w *Witnesses) Heard(copied, alone bool) error {
 			next = new(*s.Amendment())
 		}
 	})
-	err := cmp.Or(w.awaitsLogCopy(), w.hearing(next, copied, alone))
+	err := cmp.Or(w.hearing(next, copied, alone), w.awaitsLogCopy())
 	if err != nil && time.Since(w.started) > goAheadAfter && w.takeGoAhead() {
 		return nil
 	}

@@ -1,6 +1,6 @@
-# 5060, 5061, 5063: three holes in the new restore
+# 5060 to 5064: holes in the new restore
 
-**Found by** a model that had not written [the proof](../4800-whole-needs-a-proof.md), on real processes. Each showed in two runs of two, as "Nothing is lost".
+**Found by** a model that had not written [the proof](../4800-whole-needs-a-proof.md), on real processes. Each showed as "Nothing is lost".
 
 ## 5060: a plain copy of 259a0610's `log-copy` was believed
 
@@ -18,6 +18,12 @@
 
 **Cost.** The last block is confirmed by none. The earlier command says only that the witnesses have not answered, and a gateway and portals that are all of that release still answer it. **Tests.** `TestOnlyBlocksThatTheCouncilDecidedAreAddedToABackup`, `TestOnlyAMemberReadsALogAndNoGatewayAnswersForAPortal`.
 
+## 5062: an operator who was only late declared a rival
+
+**Cause.** With `--again`, an origin that had been used was taken as a backup. Three gateways are a proof without the portal, even while the council serves.
+
+**Fix.** That is deleted, and such an origin is refused as before. **Cost.** An era of 259a0610 whose origin recalled a directory cannot be reached from an older backup. **Test.** `TestASecondRestoreOfABackupLosesNothing`.
+
 ## 5063: a folder that was given up after a restore was never marked
 
 **Cause.** The list of folders was in the `data` that had been lost, and a link that led nowhere was not noted.
@@ -25,3 +31,11 @@
 **Fix.** The list lies beside the link. The member and the command both note where that leads, whether or not it can be reached.
 
 **Cost.** None. **Test.** `TestARestoreNeedsNoLogCopyIfTheWitnessesAreEnough`.
+
+## 5064: the member wrote under an empty mount point
+
+**Cause.** With the disk not mounted, a folder of that name on its own disk was taken for the copy. The real one stayed behind, and original.
+
+**Fix.** A link that has led to another disk must still do so, or newcomers wait.
+
+**Cost.** One small read for each block. Only Linux tells disks apart. **Test.** `TestALinkThatLedToAnotherDiskMustStillDoSo`.
