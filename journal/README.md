@@ -89,6 +89,7 @@ Read these first.
 - [932](932-rollbacks-that-nobody-can-see.md) Why 90, 109 and 317 are limits. *Partly superseded by [951](951-which-limits-hold.md).*
 - [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1407](1407-successors-after-a-restore.md) A restore lost all since its backup; witnesses now keep the blocks.
+- [4800](4800-whole-needs-a-proof.md) A restore is whole only with a proof, searches every log, and signs no loss unasked.
 
 ## Threshold cryptography
 
@@ -480,6 +481,7 @@ Read these first.
 
 ## Programs and documentation
 
+- [4920](4920-the-old-version-keeps-the-name.md) The last version that worked keeps the program's name, and runs a newer one as its child until that has proved itself.
 - [3050](3050-updates-through-the-network.md) Updates come through the network, under the signature that releases had already, and a link is a line after the program.
 - [3020](3020-a-household-by-wireguard.md) A family's phones, by WireGuard: keeping it at home, what is stored, and the proxy's password.
 - [3021](3021-what-a-phone-costs.md) What a phone costs in processor and memory, and what each change gained.

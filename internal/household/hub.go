@@ -8,13 +8,14 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	wireguard "golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun"
 
-	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/tunnel/mux"
 )
 
@@ -31,7 +32,7 @@ type hub struct {
 	wireguard *wireguard.Device
 	bind      *bind
 	tray      *tray
-	streams   *quota.Pool
+	places    *places
 	ration    *ration
 	events    chan tun.Event
 	stop      context.CancelFunc
@@ -42,9 +43,9 @@ type hub struct {
 	byAddress map[netip.Addr]*member
 }
 
-func newHub(private key, port uint16, cfg Config, networks *survey) *hub {
+func newHub(private key, port uint16, cfg Config, networks *survey, places *places) *hub {
 	h := &hub{
-		Config: cfg, bind: newBind(private.public(), port, cfg.Listen, networks), streams: quota.NewPool(maxStreams), ration: new(ration), events: make(chan tun.Event),
+		Config: cfg, bind: newBind(private.public(), port, cfg.Listen, networks), places: places, ration: new(ration), events: make(chan tun.Event),
 		members: map[key]*member{}, byAddress: map[netip.Addr]*member{},
 	}
 	h.tray = newTray(h.bind.sending)
@@ -102,6 +103,22 @@ func (h *hub) route(public key, m *member) {
 	maps.DeleteFunc(h.members, func(_ key, m *member) bool { return m == nil })
 }
 
+// handshakes returns when each device last completed one, by its key in hexadecimal. A device that is idle sends nothing else.
+func (h *hub) handshakes() map[string]time.Time {
+	text, _ := h.wireguard.IpcGet()
+	last, device := map[string]time.Time{}, ""
+	for line := range strings.FieldsSeq(text) {
+		name, value, _ := strings.Cut(line, "=")
+		if name == "public_key" {
+			device = value
+		}
+		if seconds, _ := strconv.ParseInt(value, 10, 64); name == "last_handshake_time_sec" && seconds > 0 {
+			last[device] = time.Unix(seconds, 0)
+		}
+	}
+	return last
+}
+
 // listen has a socket on each of these networks, and on no other.
 func (h *hub) listen(networks []Network) error {
 	changed, err := h.bind.prepare(networks)
@@ -121,7 +138,7 @@ func (h *hub) close() {
 
 // Write delivers packets from one device, which WireGuard has checked.
 func (h *hub) Write(packets [][]byte, offset int) (int, error) {
-	defer h.bind.receiving.leave(len(packets))
+	defer h.bind.receiving.reclaim(packets)
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	m := h.byAddress[sourceOf(packets[0][offset:])]
@@ -146,6 +163,7 @@ func sourceOf(packet []byte) netip.Addr {
 }
 
 func (h *hub) Read(bufs [][]byte, sizes []int, offset int) (int, error) {
+	h.bind.receiving.reclaim(bufs)
 	return h.tray.collect(bufs, sizes, offset)
 }
 

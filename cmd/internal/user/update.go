@@ -1,7 +1,6 @@
 package user
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,18 +12,13 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/panel"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/update"
 )
 
 // self is found as the program starts, since an update moves its file.
 var self = update.Running(cli.Version())
-
-// UndoUpdate is the [cli.Program.Undo] of the users' program.
-func UndoUpdate() (program string, ok bool) { return self.Path, self.Undo() }
 
 var updateCommand = cli.Command{
 	Name:    "update",
@@ -37,7 +31,8 @@ see your address, however old this version is. Give a LINK if you have never con
 the gateways that you know are blocked. Give a release's .update FILE to use no network at all.
 
 If it fails or is stopped, this version still works, and the next run goes on from there.
-A client or relay that is running uses the new version from its next start.`,
+A client or relay that is running uses the new version from its next start. This version
+watches it then, and takes over again if it fails before it has shown that it works.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h := fs.Dir("client"), fs.ClientHost()
 		onlyCheck := fs.Bool("check", false, "only say whether there is a newer version")
@@ -77,10 +72,12 @@ A client or relay that is running uses the new version from its next start.`,
 				return nil
 			}
 			sometimes := &rate.Sometimes{Interval: 2 * time.Second}
-			r, err = self.Update(ctx, f, r, tooOld, func(done, of int) {
+			r, err = self.Update(ctx, f, r, func(done, of int) {
 				sometimes.Do(func() { fmt.Fprintf(os.Stderr, "Downloading: %d%%\n", 100*done/of) })
 			})
-			if err != nil {
+			if f.HeldBack(err) {
+				return fmt.Errorf("this version was kept, since your relay's portal did not give all of the release: try again later, or stop the client first, so that gateways are asked directly and see your address: %w", err)
+			} else if err != nil {
 				return fmt.Errorf("this version was kept: %w", err)
 			}
 			fmt.Printf("Installed %s. It is used from the next time that you start Hopscotch.\n", r.Version())
@@ -89,45 +86,14 @@ A client or relay that is running uses the new version from its next start.`,
 	},
 }
 
-func isFile(arg string) bool { return arg != "" && !record.HasLink(arg) }
-
-// openFetcher returns one that works until ctx ends, and whether the council has said that the program is too old.
-func openFetcher(ctx context.Context, dir string, h *host.Host, arg string) (_ *update.Fetcher, tooOld bool, err error) {
-	if isFile(arg) {
-		f, err := update.FromFile(ctx, self.Keys, arg)
-		return f, false, err
-	}
-	if _, err := relay.ReadStatus(dir); err == nil { // A gateway must not learn a relay's address.
-		if arg != "" {
-			return nil, false, cli.Usagef("a relay's updates come from its portal, so give no link: gateways would see this machine's address")
-		}
-		f, err := borrowWays(ctx, dir)
-		if err != nil {
-			return nil, false, errors.New("a relay's updates come from its portal, but no running relay can be asked: start it, or give a release's .update file")
-		}
-		return f, false, nil
-	}
-	cfg := clientConfig(client.ReadOnly(clientStore(dir)), h)
-	cfg.Link = cmp.Or(arg, handedLink(dir))
-	user, err := client.New(cfg)
-	if err != nil {
-		return nil, false, err
-	}
-	context.AfterFunc(ctx, func() { user.Close() })
-	f, err := borrowWays(ctx, dir)
-	if err != nil || arg != "" {
-		fmt.Fprintln(os.Stderr, "Asking gateways and lifelines directly, and not through a running client.")
-		f, err = &update.Fetcher{Keys: self.Keys, Ways: user.ReleaseWays()}, useOwnLine(h)
-	}
-	return f, user.Status().TooOld, err
-}
-
 // watch looks for releases, and lends its ways to "hopscotch update", until stop is called.
-func watch(ctx context.Context, p cli.Process, w *update.Watcher) (stop func()) {
+func watch(ctx context.Context, p cli.Process, w *update.Watcher, alive func() bool) (stop func()) {
 	w.Program, w.Dir, w.Log = self, p.Dir, p.Log
+	noteRoute(p)
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { w.Run(ctx) })
+	tasks.Go(func() { update.Beat(ctx, alive) })
 	tasks.Go(func() { lendWays(ctx, p, w.Ways) })
 	return func() {
 		cancel()
@@ -144,7 +110,10 @@ func (c *connection) watchReleases(ctx context.Context, p cli.Process, user *cli
 	if !c.tun && c.tor == nil { // A stop would put the machine online without the tunnel, or end Tor's transport.
 		w.Restart = func() { cli.Restart(self.Path, nil) }
 	}
-	return []panel.Part{w}, watch(ctx, p, w)
+	return []panel.Part{w}, watch(ctx, p, w, func() bool {
+		user.Status() // It returns unless the client has hung.
+		return true
+	})
 }
 
 // relayUpdates are a relay's flags about updates.
@@ -174,7 +143,8 @@ func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config)
 			w.Spread, w.Restart = u.spread, func() { cli.Restart(self.Path, relay.ErrVanish) }
 			err = self.Replaceable()
 		}
-		defer watch(ctx, p, w)()
+		defer watch(ctx, p, w, func() bool { return len(w.Ways()) > 0 })()
+		p.Metrics.Warn("new version", self.Setback)
 	}
 	if err != nil && u.unattended {
 		p.Log.Warn("--auto-update cannot work", "err", err)
@@ -185,8 +155,12 @@ func (u *relayUpdates) run(ctx context.Context, p cli.Process, cfg relay.Config)
 
 // printNewer tells of a release that the role in dir has learnt of.
 func printNewer(dir string) {
+	setback := self.Setback()
+	if setback != nil {
+		fmt.Println("Note:", setback)
+	}
 	r := self.Known(dir)
 	if r != nil {
-		fmt.Printf("Version %s is available: run \"hopscotch update\".\n", r.Version())
+		fmt.Printf("Version %s is available: leave this running, and run: hopscotch update --dir %s\n", r.Version(), update.Quote(dir))
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -36,6 +34,9 @@ const (
 // A Vault keeps the members' deposits at a gateway. It shows only what is on its disk. A checkpoint
 // is shown only for a deposit that its member has signed, since the times of blocks tell when clients ask.
 type Vault struct {
+	Close func() // ends any fetch of blocks
+
+	life   context.Context
 	source *Source
 	opened time.Time
 	log    *blocklog.Log
@@ -44,11 +45,11 @@ type Vault struct {
 }
 
 type box struct {
-	file    string
-	writing sync.Mutex
-	writes  *rate.Limiter
-	held    atomic.Pointer[control.HeldDeposit]
-	seals   atomic.Bool // the member has asked for a sealed answer
+	writing  sync.Mutex
+	original bool // see blocklog.Checkpoint; guarded by writing
+	writes   *rate.Limiter
+	held     atomic.Pointer[control.HeldDeposit]
+	seals    atomic.Bool // the member has asked for a sealed answer
 }
 
 // A savedDeposit is the content of a depositFile. Earlier programs wrote only the Deposit.
@@ -69,24 +70,31 @@ func (d *savedDeposit) Code(c *wire.Codec) {
 
 // Vault returns the deposits that are kept beside a mirror's files.
 func (m *Mirror) Vault() *Vault {
-	return &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"))}
+	v := &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"))}
+	v.life, v.Close = context.WithCancel(context.Background())
+	return v
 }
 
 // Reader returns the blocks and checkpoints of the deposits, for a restore.
 func (v *Vault) Reader() blocklog.Reader {
-	return blocklog.Reader{Network: v.source.Network, Log: v.log, Checkpoint: func(member uint16) ([]byte, error) {
-		if _, listed := v.source.Network.Roster().Member(member); !listed { // which bounds the boxes
-			data, err := host.ReadIfWritten(filepath.Join(v.source.Dir, fmt.Sprintf(depositFile, member)))
-			var saved savedDeposit
-			_ = wire.Unmarshal(data, &saved) // as after a lost disk
-			return saved.Checkpoint, err
-		}
-		b, err := v.open(member)
-		if err != nil {
-			return nil, err
-		}
-		return b.held.Load().Checkpoint, nil
+	return blocklog.Reader{Network: v.source.Network, Log: v.log, Checkpoint: func(member uint16) (blocklog.Checkpoint, error) {
+		saved, original, err := v.read(member)
+		return blocklog.Checkpoint{Data: saved.Checkpoint, Original: original}, err
 	}}
+}
+
+func (v *Vault) file(member uint16) string {
+	return filepath.Join(v.source.Dir, fmt.Sprintf(depositFile, member))
+}
+
+// read returns what is on the disk. A file that is damaged, or is another network's, is as good as lost.
+func (v *Vault) read(member uint16) (_ savedDeposit, original bool, _ error) {
+	file, err := v.log.ReadCheckpoint(member, v.file(member))
+	saved := savedDeposit{network: v.source.Network.ID()}
+	if wire.Unmarshal(file.Data, &saved) != nil || saved.network != v.source.Network.ID() {
+		return savedDeposit{}, false, err
+	}
+	return saved, file.Original, nil
 }
 
 // open returns a member's box, and first reads its file if need be.
@@ -94,15 +102,11 @@ func (v *Vault) open(member uint16) (*box, error) {
 	if found, ok := v.boxes.Load(member); ok {
 		return found.(*box), nil
 	}
-	b := &box{file: fmt.Sprintf(depositFile, member), writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
-	data, err := os.ReadFile(filepath.Join(v.source.Dir, b.file))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	saved, original, err := v.read(member)
+	if err != nil {
 		return nil, errors.New("the gateway cannot read its disk")
 	}
-	saved := savedDeposit{network: v.source.Network.ID()}
-	if wire.Unmarshal(data, &saved) != nil || saved.network != v.source.Network.ID() {
-		saved = savedDeposit{} // as after a lost disk
-	}
+	b := &box{original: original, writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
 	if saved.Vault == (control.VaultName{}) {
 		rand.Read(saved.Vault[:])
 	}
@@ -180,17 +184,18 @@ func (v *Vault) keep(b *box, from record.Member, d *control.SealedDeposit, signe
 	if next == held {
 		return held, nil
 	}
-	err := v.source.write(b.file, wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}))
-	if v.source.disk.Note("deposits", err); err != nil {
+	file := blocklog.Checkpoint{
+		Data:     wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}),
+		Original: b.original || isLater(&next.Deposit, held) && v.isFresh(signed),
+	}
+	err := v.source.disk.Try(func() error { return v.log.SaveCheckpoint(from.ID, v.file(from.ID), file) })
+	v.source.disk.Note("deposits", err)
+	if err != nil {
+		v.source.Log.Warn("cannot save a deposit; check the disk", "err", err)
 		return nil, errors.New("the gateway cannot write to its disk")
 	}
 	b.held.Store(next)
-	if isLater(&next.Deposit, held) && v.isFresh(signed) {
-		_ = v.source.disk.Try(func() error { // or else the log stays doubtful
-			v.log.Renew(from.ID)
-			return nil
-		})
-	}
+	b.original = file.Original
 	return next, nil
 }
 
@@ -201,12 +206,12 @@ func (v *Vault) isFresh(signed time.Time) bool {
 
 // keepBlocks reports whether the blocks that lead up to a deposit's checkpoint are durable.
 func (v *Vault) keepBlocks(from record.Member, held *control.HeldDeposit, d *control.SealedDeposit) bool {
-	if d.After > 0 && (held.Era != d.Era || held.Height < d.After) {
+	if d.After > 0 && (held.Era != d.Era || held.Height < d.After) || d.Seen > 0 && d.Seen < held.Height {
 		return false
 	}
 	var parcel control.Parcel
 	if d.Parcel != (record.Hash{}) {
-		ctx, cancel := context.WithTimeout(context.Background(), parcelTimeout)
+		ctx, cancel := v.source.Client.WhileArriving(v.life, from.Addr, parcelTimeout) // The member then hears of it with a later deposit.
 		defer cancel()
 		reply, err := v.source.Client.Ask(ctx, from.Peer, &control.AskParcel{Hash: d.Parcel})
 		if err != nil || reply.Decode(&parcel) != nil || parcel.Hash() != d.Parcel {
@@ -260,8 +265,8 @@ func (v *Vault) drafts(version uint32) (*control.RosterDrafts, error) {
 }
 
 // DraftedRoster is called after Published. It returns the amendment that the council may have signed
-// after that, or nil: one that an honest member has drafted.
-func (s *Source) DraftedRoster(ctx context.Context, without []string) (*record.Roster, error) {
+// after that, or nil: one that an honest member has drafted, as the gateways show, or the drafts that portals have shown.
+func (s *Source) DraftedRoster(ctx context.Context, without []string, shown ...record.Roster) (*record.Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
 	roster, signers := s.Network.Roster(), map[record.Hash][]uint16{}
@@ -277,18 +282,19 @@ func (s *Source) DraftedRoster(ctx context.Context, without []string) (*record.R
 		if err != nil {
 			return nil, fmt.Errorf("gateway %s: %w", g.URL, err)
 		}
-		for _, d := range drafts {
-			if len(d.Signatures) != 1 || s.Network.Follows(d) != nil {
-				continue
-			}
-			vote, hash := d.Signatures[0], d.Hash()
-			by, listed := roster.Member(vote.Member)
-			if listed && !slices.Contains(signers[hash], by.ID) && by.Key.Verify(control.DraftStatement(s.Network.ID(), &d), vote.Signature) {
-				signers[hash] = append(signers[hash], by.ID)
-			}
-			if len(signers[hash]) == roster.HonestAmong() {
-				return &d, nil
-			}
+		shown = slices.Concat(shown, drafts)
+	}
+	for _, d := range shown {
+		if len(d.Signatures) != 1 || s.Network.Follows(d) != nil {
+			continue
+		}
+		vote, hash := d.Signatures[0], d.Hash()
+		by, listed := roster.Member(vote.Member)
+		if listed && !slices.Contains(signers[hash], by.ID) && by.Key.Verify(control.DraftStatement(s.Network.ID(), &d), vote.Signature) {
+			signers[hash] = append(signers[hash], by.ID)
+		}
+		if len(signers[hash]) == roster.HonestAmong() {
+			return &d, nil
 		}
 	}
 	return nil, nil

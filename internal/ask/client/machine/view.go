@@ -39,4 +39,6 @@ type View struct {
 	OfferPlain   bool   // a relay's plain way might work, if the person agreed to it
 	Plain        bool   // it has been taken
 	Sound        bool   // the tunnel runs through a relay that is not in doubt
+
+	LifelineSilent bool // goes with Lifeline, while an answer from it is overdue
 }
