@@ -128,7 +128,8 @@ func (s *State) ownWish(from *home, avoid []Carrier) wish {
 			same = own
 		}
 	}
-	if s.rules >= Revision5Rules && slices.Contains(avoid, NoUDP) {
+	w.noUDP = s.rules >= Revision5Rules && slices.Contains(avoid, NoUDP)
+	if w.noUDP {
 		same &^= overUDP
 	}
 	for _, c := range avoid {

@@ -63,6 +63,7 @@ type wish struct {
 	reach    carriers // any other is of no use
 	lost     carriers // within reach, but they seem not to work
 	narrowed bool     // those have been taken out of its reach
+	noUDP    bool     // its line itself has shown that
 	leaving  []*relay
 }
 
@@ -177,6 +178,13 @@ func (c *choice) homes(passes func(fit) bool) (list []*home) {
 	return list
 }
 
+// keepBest leaves only the best homes that pass a test, and reports whether there are any.
+func (c *choice) keepBest(passes func(*home) bool) bool {
+	c.open = slices.DeleteFunc(c.homes(c.isBest), func(h *home) bool { return !passes(h) })
+	c.fits, c.best = bytes.Repeat([]fit{c.fit}, len(c.open)), len(c.open)
+	return c.best > 0
+}
+
 func (c *choice) isBest(f fit) bool { return f == c.fit && f < impossible }
 
 // place chooses the home of a new identity, at random among those that fit best, and
@@ -189,6 +197,13 @@ func (s *State) place(lane int, key Key, w wish) *home {
 			s.join(h, key)
 		}
 		return h
+	}
+	if w.narrowed && options.fit >= maybeBlocked && !options.keepBest((*home).mayBeSound) {
+		if w.noUDP {
+			return nil
+		}
+		w.reach, w.narrowed = w.reach|w.lost, false // The look that it avoids is now the likelier to work.
+		return s.place(lane, key, w)
 	}
 	h := options.nthBest(s.draw(options.best))
 	s.join(h, key)

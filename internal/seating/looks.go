@@ -29,6 +29,9 @@ func (s *State) withoutLostLooks(w wish) wish {
 	return w
 }
 
+// mayBeSound reports whether those who have left h may only have cried wolf, or lost its look.
+func (h *home) mayBeSound() bool { return h.last().left[0] == 0 || !h.retired() }
+
 // objections weighs, for each way, how much a home's people have asked to avoid it.
 type objections [8]uint32
 

@@ -102,31 +102,34 @@ func TestAWishThatWasNotGrantedChoosesNoSuccessor(t *testing.T) {
 	}
 }
 
-// Bug 4650: a censor cries wolf in every open home of the other look, and uses up the credit.
-func TestNobodyIsSoldTheLookThatTheyPayToLeave(t *testing.T) {
-	n := foundOn(t, 100, 1500, evenly)
-	n.pass(n.set.Warmup)
-	sold := 0
-	for i := range 1500 {
-		from := key('i', i)
-		if r, _ := n.relayOf(n.homeOf(from)); r.Carrier != reach.UDP {
-			continue
+// Bug 4650: a censor uses up the credit, and leaves every open home of the other look once, or again and again.
+func TestWithNoCreditAVoucherBuysItsOldLookOnlyIfTheOtherIsDeserted(t *testing.T) {
+	for name, c := range map[string]struct {
+		leavers int
+		avoid   []Carrier
+		given   Carrier // 0 if the voucher stays unspent
+	}{
+		"it cries wolf":              {1, []Carrier{reach.UDP}, reach.TCP},
+		"all leave":                  {3, []Carrier{reach.UDP}, reach.UDP},
+		"all leave, and UDP is lost": {3, []Carrier{reach.UDP, NoUDP}, 0},
+	} {
+		n := foundOn(t, 2000, 30_000, evenly)
+		n.pass(n.set.Warmup)
+		for n.Credit(0) > 0 {
+			n.openHome(0, n.drawToOpen(only(Carrier(1+n.Credit(0)%2)), Exposed))
 		}
-		voucher := key('v', i)
-		home, hint := n.Redeem(Redemption{Identity: voucher, From: from, Avoid: []Carrier{reach.UDP}})
-		r, _ := n.relayOf(home)
-		if r.Carrier == reach.UDP || home == 0 && (hint == 0 || n.Spent(voucher)) {
-			t.Fatalf("mover %d got carrier %d, and the hint %v", i, r.Carrier, hint)
+		n.pass(n.set.Warmup)
+		n.lanes[0].credit.take(n.overdraft(0), n.now)
+		for _, h := range n.lanes[0].open {
+			for i := 0; i < c.leavers && h.last().Carrier == reach.TCP; i++ {
+				n.blame(h, BlameHome)
+			}
 		}
-		if home != 0 {
-			sold++
-			n.Redeem(Redemption{Identity: key('w', i), From: voucher})
-		}
-		if sold > 20 && n.Credit(n.Lane(1, nil)) == 0 {
-			return
+		home, hint := n.Redeem(Redemption{Identity: key('v', 0), Avoid: c.avoid})
+		if r, _ := n.relayOf(home); r.Carrier != c.given || c.given == 0 && (hint == 0 || n.Spent(key('v', 0))) {
+			t.Errorf("%s: it got carrier %d, and the hint %v", name, r.Carrier, hint)
 		}
 	}
-	t.Error("the credit never ran out")
 }
 
 func TestNobodyWaitsForALookWhoseRelaysHaveAllBeenLeft(t *testing.T) {

@@ -10,7 +10,7 @@ That is 4650's cause by reading and by `TestNobodyIsSoldTheLookThatTheyPayToLeav
 **Fix,** under the [rules of revision 5](../4880-the-rules-of-revision-5.md).
 
 - A home sums its people's objections to each way. Successors and standbys are chosen among the least avoided first.
-- The looks that a mover avoids leave its reach, so its voucher waits. That holds only while some relay of another look could yet be given.
+- The looks that a mover avoids leave its reach, so its voucher waits. That holds only while some relay of another look could yet be given. In a lane with no credit it gets an open home of the wanted look even if someone has left that. If three people and a quarter have left each, it gets its old look, or keeps its voucher if its line has shown that it lost UDP.
 - A client that leaves a relay over UDP, and hears no STUN, says so.
 
 | tried or weighed | why not |

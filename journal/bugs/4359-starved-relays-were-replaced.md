@@ -24,4 +24,5 @@
 
 **Not mended.** Founding relays that have never attached are still given up after 70 s. 374 of the 397 were in the warm-up, and how many were those is not known.
 
-**Tests.** `TestARelayThatIsKnownToBeStarvedIsKept` and its neighbours, `TestAnIngressSeesWhetherARelaysMachineAcknowledges`, `internal/host/meter_test.go`, and the trials `stalls` and `stalls-tls`. The transcript `all-silent` now loses only the relay that is asked about.
+**Tests.** `TestARelayThatIsKnownToBeStarvedIsKept` and its neighbours, `TestAnIngressSeesWhetherARelaysMachineAcknowledges`, `internal/host/meter_test.go`, and on real processes `TestStarvationCostsNoVoucherAndNoRelay`, which fails on 259a0610 at its stall of 12 s. Its stalls of up to 4 s and its 30 s beside busy loops passed there too, in one run.
+A trial in Varnia was built and deleted, since it passed on 259a0610: its relays share a process, so they all stall together, and a portal that hears none blames none. The transcript `all-silent` now loses only the relay that is asked about.

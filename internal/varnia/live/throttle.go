@@ -25,22 +25,9 @@ type quota struct {
 // throttle applies each of the faults of that kind to a child, when it is due.
 func (m *machine) throttle(c *child, faults []plan.Fault) {
 	for _, f := range faults {
-		switch {
-		case f.Kind != scenario.Throttle || f.Until <= m.now():
-		case f.Offset > 0:
-			time.AfterFunc(f.From-m.now(), func() { m.stall(c, f) })
-		default:
+		if f.Kind == scenario.Throttle && f.Until > m.now() {
 			time.AfterFunc(f.From-m.now(), func() { m.ration(c, &quota{f.Cores * m.coreScale(), serverProcessors, throttlePeriod, f.Until}) })
 		}
-	}
-}
-
-// stall stops a child for the fault's offset again and again, however little it has to do. It runs for the share of the time that is its cores.
-func (m *machine) stall(c *child, f plan.Fault) {
-	for q := new(quota); m.now() < f.Until && c.hold(q, true) == nil; {
-		time.Sleep(f.Offset)
-		_ = c.hold(q, false) // If it has ended, so will the loop.
-		time.Sleep(time.Duration(float64(f.Offset) * f.Cores / (1 - f.Cores)))
 	}
 }
 
