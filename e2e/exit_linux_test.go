@@ -130,6 +130,7 @@ func TestAPortalThatReachesNoSiteSaysSo(t *testing.T) {
 	control, err := net.Listen("tcp", site4+":443")
 	check(t, err)
 	defer control.Close()
+	go http.Serve(control, nil) // It answers TLS with an error, which will do.
 	c.env, c.portalFlags = append(c.env, "HOPSCOTCH_CONTROL_SITE="), append(c.portalFlags, "--metrics", metrics)
 	link := c.open()
 	c.addRelays(1)
@@ -151,7 +152,7 @@ func TestAPortalThatReachesNoSiteSaysSo(t *testing.T) {
 	c.shell(0, "nft 'table inet egress { chain out { type filter hook output priority 0; ip daddr "+site4+" meta l4proto tcp reject with tcp reset; }; }'")
 	if !holdsWithin(2*time.Minute+patience, func() bool {
 		r.curl("--proxy", "socks5h://"+r.socks, "http://four.test/")
-		return contains(health(), "reached no site") == nil
+		return contains(health(), "sent most clients nothing") == nil
 	}) {
 		t.Fatalf("it says %s", health())
 	}
