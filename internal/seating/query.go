@@ -106,7 +106,7 @@ type RelayStatus struct {
 }
 
 func (r *relay) status() RelayStatus {
-	several := r.left[0] != 0 || r.left[1] != 0 && len(r.homes) == 0
+	several := r.left[0] != 0 || r.left[1] != 0 && !slices.ContainsFunc(r.homes, func(h *home) bool { return h.identities > 0 })
 	left := several && !slices.ContainsFunc(r.homes, func(h *home) bool { return !h.retired() })
 	return RelayStatus{r.Relay, r.state, len(r.homes), r.load(), left}
 }
