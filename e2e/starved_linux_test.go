@@ -44,9 +44,9 @@ func TestStarvationCostsNoVoucherAndNoRelay(t *testing.T) {
 
 			for _, victims := range [][]*member{{relay}, n.all("portal"), {n.client}} {
 				for step, starve := range []func(){
-					func() { stutter(t, victims, 12*time.Second, ms, 1) }, // as busy cores can bring, with no warning
-					func() { crowdOut(t, victims, 30*time.Second) },
-					func() { stutter(t, victims, 100*ms, 5*ms, 50); stutter(t, victims, 380*ms, 20*ms, 25) },
+					// Loopback is too quick for a machine's acknowledgements to count, so the relay's own word must come first.
+					func() { stutter(t, victims, 100*ms, 5*ms, 50); stutter(t, victims, 12*time.Second, ms, 1) },
+					func() { stutter(t, victims, 380*ms, 20*ms, 25); crowdOut(t, victims, 30*time.Second) },
 					func() { stutter(t, victims, 1400*ms, 3*ms, 7); stutter(t, victims, 4000*ms, 2*ms, 4) },
 				} {
 					starve()

@@ -220,12 +220,20 @@ func (b *bench) machineAcknowledges(r *host, trip, lasts time.Duration) {
 	}
 }
 
+// saysStarved has r say so once a second, so many times.
+func (b *bench) saysStarved(r *host, times int) {
+	for range times {
+		b.step(liveness.Strained{Relay: r.key, Drops: true})
+		b.wait(s, r)
+	}
+}
+
 // Bug 4359.
 func TestARelayThatIsKnownToBeStarvedIsKept(t *testing.T) {
 	for name, starve := range map[string]func(*bench, *host, time.Duration){
 		"by its word": func(b *bench, r *host, d time.Duration) {
-			b.step(liveness.Strained{Relay: r.key, Drops: true})
-			b.wait(30*s, r)
+			b.saysStarved(r, 3)
+			b.wait(3*s, r)
 			b.standStill(r, d)
 		},
 		"by its machine": func(b *bench, r *host, d time.Duration) { b.machineAcknowledges(r, r.rtt, d) },
@@ -252,10 +260,11 @@ func TestNeitherAProxyNorAnOldShortageDelaysAVerdict(t *testing.T) {
 	for name, die := range map[string]func(*bench, *host){
 		"a proxy acknowledges": func(b *bench, r *host) { b.machineAcknowledges(r, ms/10, time.Hour) },
 		"it was only full":     func(b *bench, r *host) { b.step(liveness.Strained{Relay: r.key}); r.dies = b.now },
-		"its port refuses":     func(b *bench, r *host) { b.step(liveness.Strained{Relay: r.key, Drops: true}); b.stop(r) },
+		"its port refuses":     func(b *bench, r *host) { b.saysStarved(r, 5); b.stop(r) },
+		"it stalled once":      func(b *bench, r *host) { b.saysStarved(r, 1); r.dies = b.now },
 		"it has been well since": func(b *bench, r *host) {
-			b.step(liveness.Strained{Relay: r.key, Drops: true})
-			b.wait(timing.Minute+s, r)
+			b.saysStarved(r, 5)
+			b.wait(timing.Settle, r)
 			r.dies = b.now
 		},
 	} {
