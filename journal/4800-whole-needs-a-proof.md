@@ -19,10 +19,10 @@ The rule is `judge.go`: two pure functions, of 45 lines.
 | Later operators and a loss | Each gives `--lossy` | Otherwise the first could sign everyone's vouchers away |
 
 **Wrong guesses.**
-- An `origin` that had been used was at first taken as a backup of its era. An operator who was only late then declared a rival to the living one. That and four more holes are in [5060](bugs/5060-holes-in-the-new-restore.md).
+- An `origin` that had been used was at first taken as a backup of its era. An operator who was only late then declared a rival to the living one. That and six more holes are in [5060](bugs/5060-holes-in-the-new-restore.md).
 - Asking for files by exact name would have made the command of 259a0610 find nothing at a new witness, and sign a loss.
 - The first recipe lacked the rosters' signatures: see bug 4801.
 
-**The seeded test** is `TestARestoreIsWholeJustWhenItCanBe`. On 259a0610, 500 seeds gave 2 restores that were called whole and were not, 143 losses that were signed unasked, and 2 needless refusals. Four more worlds failed in an earlier restore.
+**The seeded test** is `TestARestoreIsWholeJustWhenItCanBe`. It has passed 10,000 seeds, in which 5,470 restores were whole, and 3,418 had to be. On 259a0610, 500 seeds gave 2 restores that were called whole and were not, 143 losses that were signed unasked, and 2 needless refusals. Four more worlds failed in an earlier restore.
 
 **What it does not draw:** hostile servers, which have their own tests; changes of roster; logs of several files in one era; and snapshots, which leave no trace (limit 90).

@@ -83,6 +83,28 @@ func TestALogCopyThatWasUnlinkedProvesNothing(t *testing.T) {
 	})
 }
 
+// Bug 5065. The member never reaches the folder again, and the backup is taken just after it has given that up.
+func TestALogCopyThatIsBehindTheBackupProvesNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, loneServer, func(w *testbed.World) {
+		member, folder, witnesses := w.Members[0], filepath.Join(t.TempDir(), "log"), slices.Concat(w.Gateways, w.Portals)
+		check(w, os.Mkdir(folder, 0o700))
+		linkLogCopy(w, member, folder)
+		join(w)
+		check(w, os.Rename(folder, folder+".away"))
+		check(w, os.Remove(filepath.Join(member.Dir(), recovery.LogCopyLink)))
+		time.Sleep(15 * time.Second)
+		backup := member.BackUp()
+		join(w)
+		loseCouncil(w)
+		witnesses.LoseDisk()
+		witnesses.Start()
+		linkLogCopy(w, member, folder+".away")
+		expectRefusal(w, member, backup, "is not up to date", vouch)
+	})
+}
+
 // Bug 4003. The council is lost when only the portals have its drafts. A member that has signed a restore can never sign the amendment.
 func TestARestoreHearsOfAnAmendmentThatOnlyPortalsHave(t *testing.T) {
 	tier.Slow(t)
@@ -222,6 +244,11 @@ func TestASecondRestoreOfABackupLosesNothing(t *testing.T) {
 				restoreAll(w, backup, words)
 				newcomer := join(w)
 				loseCouncil(w)
+				putBack(w, backup, filepath.Join(w.Members[0].Dir(), "data")) // Bug 5066: it hears of the later era.
+				w.Members.Start()
+				time.Sleep(10 * time.Second)
+				w.Members.Stop()
+				backup = copyOf(w, filepath.Join(w.Members[0].Dir(), "data"))
 				expectRefusal(w, w.Members[0], backup, "add --again")
 				restoreAll(w, backup, nothingLost, again)
 				w.Members.Stop()

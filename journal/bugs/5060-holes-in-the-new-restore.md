@@ -1,6 +1,6 @@
-# 5060 to 5064: holes in the new restore
+# 5060 to 5066: holes in the new restore
 
-**Found by** a model that had not written [the proof](../4800-whole-needs-a-proof.md), on real processes. Each showed as "Nothing is lost".
+**Found by** a model that had not written [the proof](../4800-whole-needs-a-proof.md), on real processes. All but the last showed as "Nothing is lost".
 
 ## 5060: a plain copy of 259a0610's `log-copy` was believed
 
@@ -39,3 +39,17 @@
 **Fix.** A link that has led to another disk must still do so, or newcomers wait.
 
 **Cost.** One small read for each block. Only Linux tells disks apart. **Test.** `TestALinkThatLedToAnotherDiskMustStillDoSo`.
+
+## 5065: a folder that had been given up before the backup was believed
+
+**Cause.** A copy on another disk could be 32 blocks behind the backup. The refusal even advised linking it.
+
+**Fix.** A copy is a proof only if it knows more than the backup. One that knows as much needs `--vouch`, and one that knows less counts for nothing.
+
+**Cost.** If the folder was out of reach from before the backup until the loss, the restore is lossy though nobody was told anything. **Test.** `TestALogCopyThatIsBehindTheBackupProvesNothing`.
+
+## 5066: a backup that had been started in a later era was refused
+
+**Cause.** The member had made that era's folder, with nothing in it, and the newest folder was taken. 259a0610 did the same.
+
+**Fix.** It is the newest that has a snapshot. **Cost.** None. **Test.** `TestASecondRestoreOfABackupLosesNothing`.

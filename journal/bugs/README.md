@@ -400,7 +400,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4801](4801-an-origin-differed-by-its-signatures.md) A sound origin was refused after a recalled amendment.
 - [4355](4355-later-checkpoints-were-ignored.md) A restore ignored later checkpoints without a word.
 - [4438](4438-whole-restores-were-not-judged.md) The second client and Varnia excused restores that must be whole.
-- [5060](5060-holes-in-the-new-restore.md) A copy of an old `log-copy`, a replay under other rules (5061), a late operator (5062), a folder that was never marked (5063), and a lost mount (5064).
+- [5060](5060-holes-in-the-new-restore.md) A copy of an old `log-copy`, a replay under other rules (5061), a late operator (5062), a folder that was never marked (5063), a lost mount (5064), a folder that was given up (5065), and a backup that had been started (5066).
 - [4053](4053-full-disks-at-witnesses.md) Full disks at both gateways stopped every move.
 - [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
 - [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.

@@ -195,6 +195,12 @@ func (c *Copy) readBlocks(dir string) (err error) {
 	return nil
 }
 
+// MayHaveState reports whether dir has a snapshot of a chain, or cannot be read. A member makes the folder as soon as it hears of an era.
+func MayHaveState(dir, chain string) bool {
+	_, err := os.ReadDir(filepath.Join(dir, chain))
+	return len(snapshots(filepath.Join(dir, chain))) > 0 || err != nil && !host.NeverWritten(err)
+}
+
 // Lacked returns the checkpoint that a member had been shown, and did not have, when it last wrote to dir. There is seldom one.
 func Lacked(dir, chain string) ([]byte, error) {
 	return host.ReadIfWritten(filepath.Join(dir, chain, checkpointFile))

@@ -108,11 +108,12 @@ func logCopyReader(dir string, n *record.Network) blocklog.Reader {
 const copyLag = 32
 
 // copyProvenance says what the checkpoint in the copy is worth to a restore, which has come from one mark to another.
-func copyProvenance(dir string, t testimony, stamped bool, from, end mark) provenance {
-	elsewhere, ahead := !host.SameDisk(dir, filepath.Join(dir, LogCopyLink)), from.isBefore(t)
-	inUse := mark{end.era, end.height - copyLag}.isBefore(t) // Otherwise the member may have gone on without it.
+func copyProvenance(t testimony, stamped bool, from, end mark) provenance {
+	ahead, nearEnd := from.isBefore(t), mark{end.era, end.height - copyLag}.isBefore(t)
 	switch {
-	case stamped && inUse && (elsewhere || ahead):
+	case !(mark{from.era, from.height - 1}).isBefore(t): // The member may have gone on without it, even before the backup.
+		return doubtful
+	case stamped && ahead && nearEnd:
 		return original
 	case stamped, ahead: // Earlier programs made no stamp, and on some mounts none lasts.
 		return likely

@@ -93,10 +93,7 @@ func newestEra(n *record.Network, held func(chain string) bool) (*record.Network
 // openBackup returns the ledger's folder in a copy of a member's data directory, and the newest era in that.
 func openBackup(data string, n *record.Network) (dir string, known *record.Network, err error) {
 	dir = filepath.Join(data, filepath.Base(LedgerDir))
-	known, err = newestEra(n, func(chain string) bool {
-		_, err := os.Stat(filepath.Join(dir, chain))
-		return !host.NeverWritten(err) // Reading it says what is wrong.
-	})
+	known, err = newestEra(n, func(chain string) bool { return ledger.MayHaveState(dir, chain) })
 	return dir, known, err
 }
 

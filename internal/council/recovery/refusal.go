@@ -70,10 +70,10 @@ func (l *logs) explain(e evidence, verdict error) error {
 	if _, has := answered[theCopy]; has {
 		advice += "\n" + LogCopyLink + " must be the link to the folder that the member last wrote to, with that disk mounted. A backup may have turned it into a folder."
 	} else if len(l.network.Roster().Members) == 1 {
-		advice += "\nIf the member kept its log on another disk, link that folder as " + LogCopyLink + " again."
+		advice += "\nIf the member kept its log on another disk until it was lost, link that folder as " + LogCopyLink + " again."
 	}
 	if folders, _ := notedFolders(l.dir); len(folders) > 0 { // It is only advice.
-		advice += fmt.Sprintf("\nThe member has kept its log in %q.", folders)
+		advice += fmt.Sprintf("\nAt some time the member kept its log in %q.", folders)
 	}
 	advice += "\nA newer backup may have what is missing, and so may the disk of a member, or of a portal or gateway that was replaced."
 	if e.judge(true) == nil {
