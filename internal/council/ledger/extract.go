@@ -101,6 +101,13 @@ func (x *Extract) load(members []Key, m Machine) (*player, error) {
 		if err := m.Load(bytes.NewReader(x.snapshot)); err != nil {
 			return nil, err
 		}
+		var first bytes.Buffer // Members begin from a snapshot of that, and loading counts some things afresh.
+		if err := m.Save(&first); err != nil {
+			return nil, err
+		}
+		if err := m.Load(&first); err != nil {
+			return nil, err
+		}
 		return &player{chain: x.Chain, machine: m, voters: validatorsOf(m), next: validatorsOf(m)}, nil
 	}
 	if !x.isSealed(members) {
