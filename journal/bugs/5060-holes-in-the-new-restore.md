@@ -53,3 +53,11 @@
 **Cause.** The member had made that era's folder, with nothing in it, and the newest folder was taken. 259a0610 did the same.
 
 **Fix.** It is the newest that has a snapshot. **Cost.** None. **Test.** `TestASecondRestoreOfABackupLosesNothing`.
+
+## 4802: a replay from an origin did not begin as members do
+
+**Found by** the check of 5061, in the gate: `TestASecondRestoreOfABackupLosesNothing` with seed 318709018, and one of 48 seeded worlds.
+
+**Cause.** Members save an origin as their first snapshot, and load that. The replay went straight on. After a lossy restore, that now and then gave another result for the first block; which count differs was not traced. Before the check, it would have passed unseen.
+
+**Fix.** The replay saves and loads it too. That seed fails without this, and passes with it. **Cost.** One more load for each era that is crossed.
