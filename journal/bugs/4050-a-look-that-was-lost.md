@@ -5,12 +5,14 @@
 **How it showed.** People who had lost UDP paid for a relay on `tls`. It died, its successor was on `udp`, and all paid again, for a `tcp` relay that had been in the reserve. In the trial, 14 people paid to leave `udp` and were sold `udp`.
 
 **Cause.** A wish was a preference of one move. The home kept none of it. And in a lane with no credit, an open home of the avoided look ranked above one of the wanted look that someone had left, or whose portal was silent.
-That is 4650's cause by reading and by `TestNobodyIsSoldTheLookThatTheyPayToLeave`. The failing run's record was not kept, and three more runs of 259a0610 passed. A third way was found by reading: whoever left a dead relay kept its carrier, even if STUN had just shown that their line passes no UDP.
+We took that for 4650's cause, since the failing run's record was not kept, and three more runs of 259a0610 passed.
+But with that mended, a starved run sold `udp` to four people again. Their home's first relay, on `tcp`, had died, and its successor was on `udp`. **The client named the look of the last relay that had worked,** and so asked to avoid `tcp`. One more way was found by reading: whoever left a dead relay kept its carrier, even if STUN had just shown that their line passes no UDP.
 
 **Fix,** under the [rules of revision 5](../4880-the-rules-of-revision-5.md).
 
 - A home sums its people's objections to each way. Successors and standbys are chosen among the least avoided first.
 - The looks that a mover avoids leave its reach, so its voucher waits. That holds only while some relay of another look could yet be given. In a lane with no credit it gets an open home of the wanted look even if someone has left that. If three people and a quarter have left each, it gets its old look, or keeps its voucher if its line has shown that it lost UDP.
+- A client names, and records, the look of the relay that the council says is in service.
 - A client that leaves a relay over UDP, and hears no STUN, says so.
 
 | tried or weighed | why not |
@@ -22,4 +24,4 @@ That is 4650's cause by reading and by `TestNobodyIsSoldTheLookThatTheyPayToLeav
 
 **Cost.** 32 bytes for each home. A mover in a lane without credit may now wait, or solve a harder puzzle, where it would have been given its old look. [4880](../4880-the-rules-of-revision-5.md) has the model's figures.
 
-**Tests.** `internal/seating/looks_test.go`.
+**Tests.** `internal/seating/looks_test.go`, and `TestAMoveAvoidsTheLookOfTheRelayThatItLeaves`.

@@ -7,7 +7,7 @@
 **Fix.**
 
 - One meter in `internal/host` serves a process. It checks at irregular times, 50 ms apart on average, counts lateness of 50 ms or more, and reads the kernel's drops each second. Less is not counted, since phones put timers off by up to 40 ms. A fifth of a period, or 0.5 s on end, is starvation.
-- A starved relay says so, with or without drops. Its clients' failures then do not count, and its silence has 45 s, or four times its last stall.
+- A starved relay says so, with or without drops. Its clients' failures then do not count, and its silence has 45 s.
 - The first stall may come with no warning. But the kernel of a process that gets no processor still acknowledges the portal's ping, and that of a dead machine does not. That counts as the relay's word. A proxy in front of the ingress would acknowledge for every dead relay, so it counts only if the socket's round trip is at least half of the relay's own, and 1 ms.
 - A starved portal counts no silence, and tells a sibling of none. A refusal is an answer, and still counts.
 - The 4 minutes after which a portal that can judge nothing gives up are no evidence, and only keep people from paying at 5. So for a relay in service they now wait until somebody asks (4361). If people do ask, the choice is a relay or their vouchers, and it stays as it was.
@@ -16,6 +16,8 @@
 
 **The first form was far too ready.** One word of starvation counted for a minute. In `wave` the relays stall once as they start, and so the dead were found after 45 s: the p99 for a relay went from 9 s to 46 in three pairs of runs. The new log showed it at once, with a word that was 43 s older than each death.
 The word must now have lasted 2 s, or follow a stall that the portal saw, and counts for 5 s. Three relays of 19 were still slow to be found: Varnia's dead keep a living kernel, and those were no distance from their portal. Hence the 1 ms. An uplink that has closed is no sign of death, since a starved relay's does too.
+
+A tester then found two more waits. A silence could also last four times the last stall, so a death after a pause of 30 s took 113 s to find (5091); that is deleted. And a portal counted as starved for 5 s after any long stall, so one of 0.65 s in every 4.65 kept a dead relay for 4 minutes (5093). It is now 2 s, and the rounds in between add up.
 
 | not built | why |
 |---|---|

@@ -13,6 +13,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/ask/client/machine"
@@ -328,11 +329,15 @@ func (m *Machine) beginMove() {
 	m.step.Do(move)
 }
 
-// home returns what the current relay has shown of the line.
+// home returns what the relay in service has shown of the line. The last that worked may be its predecessor, with another look.
 func (m *Machine) home() reach.Home {
 	h := reach.Home{Newcomer: m.newcomer}
 	if relays := m.paths.Relays(); len(relays) > 0 {
-		h.Way, h.Filtered = wayOf(relays[0]), m.paths.OnlyAddressAnswers() && !m.step.Proxied
+		i := 0
+		if q := m.inquiry; q != nil {
+			i = max(slices.IndexFunc(relays, func(r saved.Relay) bool { return r.Key == q.word.Relay }), 0)
+		}
+		h.Way, h.Filtered = wayOf(relays[i]), m.paths.OnlyAddressAnswers(i) && !m.step.Proxied
 	}
 	return h
 }
@@ -350,12 +355,13 @@ func (m *Machine) moveFailed(f *machine.Failure) {
 
 // moved adopts a new home however late it comes, since its voucher has been spent.
 func (m *Machine) moved(e machine.Moved) {
+	way := m.home().Way
 	m.endInquiry()
 	for _, t := range []*machine.Task{&m.look, &m.move, &m.settle} {
 		m.step.Cancel(&t.ID)
 		*t = machine.Task{}
 	}
-	if way := m.home().Way; way != 0 { // A move counts against that, whatever its reason.
+	if way != 0 { // A move counts against that, whatever its reason.
 		m.failures = m.failures.Left(way, m.carriesLittle(), m.step.Date)
 	}
 	m.hasHome, m.unserved, m.settle.After, m.controls.told = true, saved.Unserved{}, machine.Never, m.step.Time

@@ -38,7 +38,7 @@ func (m *Machine) plainMightHelp() bool {
 	switch q := m.inquiry; {
 	case !m.paths.Adrift() || !m.paths.PlainUntried(m.accused()):
 		return false
-	case m.paths.OnlyAddressAnswers(), m.blamesTheWay():
+	case m.paths.OnlyAddressAnswers(0), m.blamesTheWay():
 		return true
 	case q == nil:
 		return false

@@ -11,6 +11,8 @@ const (
 	TickEvery    = 50 * time.Millisecond
 	DialTimeout  = 4 * time.Second
 	ProbeTimeout = 12 * time.Second
+	// StarvedSpan is a round's length, so that the clean rounds between a portal's stalls add up.
+	StarvedSpan = maxRound
 	// VerdictLife is how long a report of a verdict may be repeated. After that it must be given again. For the first, see Machine.Stands.
 	VerdictLife = 2 * time.Second
 	// MaxLook bounds the Wait of a Look, whose answer may take LookSlack longer.

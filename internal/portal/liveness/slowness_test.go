@@ -332,3 +332,14 @@ func TestAVerdictCarriesItsEvidence(t *testing.T) {
 		t.Errorf("%+v", e)
 	}
 }
+
+// Bug 5091.
+func TestALongPauseDoesNotLengthenTheNextWait(t *testing.T) {
+	b := newBench(t, 8, sibling)
+	r := b.relays[0]
+	b.machineAcknowledges(r, r.rtt, 30*s)
+	b.wait(35*s, r)
+	b.saysStarved(r, 1)
+	r.dies = b.now
+	b.loses(r, liveness.Gone, 0, 47*s)
+}

@@ -160,9 +160,9 @@ func (m *Machine) Suspect() bool {
 	return m.state != Dormant && len(m.relays) > 0 && m.relays[0].suspect()
 }
 
-// OnlyAddressAnswers reports whether dials of the first relay connect, and get no further.
-func (m *Machine) OnlyAddressAnswers() bool {
-	return len(m.relays) > 0 && m.relays[0].reached == tunnel.ReachedAddress
+// OnlyAddressAnswers reports whether dials of the ith of Relays connect, and get no further.
+func (m *Machine) OnlyAddressAnswers(i int) bool {
+	return i < len(m.relays) && m.relays[i].reached == tunnel.ReachedAddress
 }
 
 // Distrust makes a relay suspect, for what it did before the app was restarted.
