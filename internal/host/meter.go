@@ -3,11 +3,13 @@ package host
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -62,6 +64,9 @@ func (s Shortage) LogValue() slog.Value {
 // A Meter records when a process stands still, and when its machine drops packets. Its times are those of [Steady].
 // The zero Meter knows only what it is told. It is safe for concurrent use.
 type Meter struct {
+	// Unsent counts the datagrams that the machine had no room to send, up to a second late. A socket that nobody reads adds none.
+	Unsent atomic.Uint64
+
 	mu        sync.RWMutex
 	lapses    []lapse   // in the order in which they ended
 	due       time.Time // of the next check; zero if there is to be none
@@ -94,7 +99,13 @@ func (h *Host) OpenMeter() (m *Meter, done func()) {
 	if m.users++; m.users == 1 {
 		ctx, cancel := context.WithCancel(context.Background())
 		m.stop = cancel
-		go m.measure(ctx, Sleep, func() (uint64, bool) { return countDrops(os.DirFS("/proc/net")) })
+		last := uint64(math.MaxUint64)
+		go m.measure(ctx, Sleep, func() (uint64, bool) {
+			count, unsent, known := countDrops(os.DirFS("/proc/net"))
+			m.Unsent.Add(unsent - min(last, unsent))
+			last = unsent
+			return count, known
+		})
 	}
 	return m, sync.OnceFunc(m.release)
 }

@@ -781,3 +781,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.
 - [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
+- [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.

@@ -13,6 +13,7 @@ type shortageWatch struct {
 	meter        *host.Meter // nil unless it is watching
 	close        func()
 	opened, last time.Time // by host.Steady
+	unsent       uint64    // the meter's, at the last reading
 }
 
 // watch starts or stops it.
@@ -21,7 +22,7 @@ func (w *shortageWatch) watch(h *host.Host, on bool) {
 	case on && w.meter == nil:
 		w.meter, w.close = h.OpenMeter()
 		w.opened = host.Steady()
-		w.last = w.opened
+		w.last, w.unsent = w.opened, w.meter.Unsent.Load()
 	case !on && w.meter != nil:
 		w.close()
 		w.meter = nil
@@ -36,8 +37,9 @@ func (w *shortageWatch) read() (starved, dropping bool) {
 	now := host.Steady()
 	fresh := w.meter.Between(w.last, now)
 	lately := w.meter.Between(now.Add(-max(fresh.Period, timing.MaxGap)), now)
-	w.last = now
-	return fresh.Lost > 0 && lately.Starved(), lately.Drops > 0
+	before := w.unsent
+	w.last, w.unsent = now, w.meter.Unsent.Load() // Its own sockets fill only while it is starved, and other programs' say nothing of it.
+	return fresh.Lost > 0 && lately.Starved(), w.unsent > before
 }
 
 // String is for the record of a payment.

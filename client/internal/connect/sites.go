@@ -51,7 +51,7 @@ func (l sites) silent() bool {
 	var answered, silent, streams int
 	for _, s := range l {
 		switch {
-		case time.Since(s.last) > siteLife:
+		case time.Since(s.last) > siteLife && !(s.answered() && slices.ContainsFunc(s.streams, (*tunnel.Stream).Live)): // A long download still counts.
 		case s.answered():
 			answered++
 		case time.Since(s.first) >= siteWait:

@@ -1,10 +1,13 @@
 package connect_test
 
 import (
+	"io"
+	"net"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
@@ -39,6 +42,52 @@ func TestTheStatusSaysWhenSitesDoNotAnswer(t *testing.T) {
 			w.wantHomes(1)
 		})
 	}
+}
+
+// Bug 5095.
+func TestALongDownloadShowsThatSitesAnswer(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		s := w.open(w.restarted(), 0)
+		w.dial(s)
+		time.Sleep(3 * time.Minute)
+		for range 3 {
+			s.Dial(w.context(), "a:9")
+		}
+		if time.Sleep(20 * time.Second); s.Status().SitesSilent {
+			t.Error("it says that they do not")
+		}
+	})
+}
+
+// Bug 5094. The relay is sound, and the line was not tried.
+func TestTwoStallsAreNotCalledAFreezingLine(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		conns := make(chan *mutedConn, 100)
+		s, told := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn {
+			muted := &mutedConn{Conn: c}
+			conns <- muted
+			return muted
+		})
+		conn, page := w.dial(s), make([]byte, 1000)
+		for range 3 {
+			conn.Write(page)
+			if _, err := io.ReadFull(conn, page); err != nil {
+				t.Fatal(err)
+			}
+			for len(conns) > 0 {
+				(<-conns).muted.Store(true)
+			}
+		}
+		select {
+		case <-told:
+			t.Error("the person was told that their line freezes")
+		default:
+		}
+	})
 }
 
 // Bug 4052. One stall has left the guess in the wallet.

@@ -78,8 +78,11 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Line = len(c.wallet.Spares), c.status.SaveError, c.view.Line
-	if c.freezes && s.Line == "" {
+	switch {
+	case c.freezes && s.Line == "":
 		s.Line = machine.LineFrozen
+	case !c.freezes && s.Line == machine.LineFrozen && !c.wallet.Failures.Failing(c.clock.Now()): // One relay's stalls may be its own.
+		s.Line = ""
 	}
 	for _, spare := range c.wallet.Spares {
 		if c.servers != nil && !c.validIn(c.earliestEpoch(), spare.Voucher) {
