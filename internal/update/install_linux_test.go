@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/proto/release"
 	"example.com/hopscotch/internal/update/updatetest"
@@ -544,4 +545,13 @@ func TestOnlyTheReleaseThatTheCouncilNamesIsInstalledAndNoServerCanHideIt(t *tes
 			w.Program.is(t, script("v2.0.0"))
 		})
 	}
+}
+
+func TestAStolenKeyInstallsNothingUnattendedWhereTheCouncilHasNamedNoRelease(t *testing.T) {
+	knownbug.Open(t, 4373, "the relay has installed it")
+	synctest.Test(t, func(t *testing.T) {
+		if unattended(t, installed(t, ""), time.Hour, 2*time.Hour, releaseOf("v9.0.0")) > 0 {
+			t.Error("the relay has installed it")
+		}
+	})
 }
