@@ -400,6 +400,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4801](4801-an-origin-differed-by-its-signatures.md) A sound origin was refused after a recalled amendment.
 - [4355](4355-later-checkpoints-were-ignored.md) A restore ignored later checkpoints without a word.
 - [4438](4438-whole-restores-were-not-judged.md) The second client and Varnia excused restores that must be whole.
+- [5060](5060-holes-in-the-new-restore.md) A copy of an old `log-copy`, a replay under other rules (5061), a late operator (5062), a folder that was never marked (5063), and a lost mount (5064).
 - [4053](4053-full-disks-at-witnesses.md) Full disks at both gateways stopped every move.
 - [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
 - [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.
@@ -774,5 +775,9 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4160](4160-a-first-own-domain-stayed.md) A gateway's first own domain could not be replaced without an amendment.
 - [4730](4730-an-error-page-logged-users.md) A site's error page put a relay's users in nginx's log.
 - [4731](4731-first-flights-and-wrong-clocks.md) First flights and wrong clocks: a relay replaced, a client shut out, a replay answered and a false diagnosis, bugs 4731 to 4734.
+- [4735](4735-a-guess-began-the-5-s.md) With a wrong clock, a fault of 4 s after a launch cost a voucher.
+- [4736](4736-a-home-bought-on-a-failing-disk.md) A move on a read-only disk was lost in a crash.
+- [4760](4760-a-guess-barred-the-only-relays.md) Two blocked relays, a blip of STUN or one stall barred every relay behind NAT (also 4761 and 4764).
+- [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.
 - [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
