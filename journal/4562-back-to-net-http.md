@@ -28,6 +28,8 @@ It raised the limit on headers to 160 KB for bug 4250, and counted those that sp
 So package http cannot safely serve a connection that strangers share. **A server now offers HTTP/2 only if the roster pins its key,** since then every connection is one client's own. A front gets HTTP/1.1, as it does from nginx, and headers are back at 8 KB. A request that declares trailers loses its connection. The hold on a front's refusals ([2652](2652-a-gateways-cost.md#overload)) had no use left, and is deleted.
 A CDN that spoke HTTP/2 to a gateway now needs a connection for each request, or nginx between them.
 
+The scripts for memory spoke HTTP/2 to a gateway behind a front, so they can no longer set up. We ran them against a pinned one, once each. It held 97 and 67 MiB for the two forms of 5032, 53 for 5033, and 124 for 5034. For 5037 it still held 915 MiB, with 3,400 peers that read nothing. The scripts of 5030, 5031 and 4250 had all 60 requests answered.
+
 ## Cost
 
 `bench`, in turn, three runs each, on 32 virtual cores of AMD EPYC. These are of the first version; the pacing was not timed by itself. The host held the cores up for 0 to 107 s in a run, and more in the new code's, so its worst figures are partly noise.

@@ -782,3 +782,5 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
+- [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
+- [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
