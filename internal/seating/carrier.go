@@ -106,7 +106,7 @@ func (s *State) wishOf(from *home, avoid []Carrier) wish {
 
 // ownWish is what the client asks for. Each carrier to avoid is left out in turn, if the rest are still
 // common. But a relay that has gone is no evidence against its carrier, so those who leave it keep that
-// carrier, unless their line itself shows that it has lost UDP.
+// carrier, unless people had been paying to leave it, or their line itself shows that it has lost UDP.
 func (s *State) ownWish(from *home, avoid []Carrier) wish {
 	family := anyCarrier // What is common is judged among all of these, or two wishes would single out a sixty-fourth.
 	if slices.Contains(avoid, NoIPv6) || slices.Contains(avoid, UnprovedIPv6) && s.rules >= Revision4Rules {
@@ -124,7 +124,8 @@ func (s *State) ownWish(from *home, avoid []Carrier) wish {
 	var same carriers
 	if from != nil && len(from.held) > 0 {
 		w.leaving = from.held
-		if own := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && s.common(own, family) {
+		doubted := s.rules >= Revision5Rules && from.retired()
+		if own := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && !doubted && s.common(own, family) {
 			same = own
 		}
 	}

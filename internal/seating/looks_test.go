@@ -159,6 +159,22 @@ func TestWhoeverHasNoUDPIsNotKeptOnItByADeadRelay(t *testing.T) {
 	}
 }
 
+// Bug 4650: they may have lost it too, and never have tried that relay since.
+func TestThoseWhoStayedInARetiredHomeAreNotKeptOnItsLook(t *testing.T) {
+	n := foundOn(t, 400, 20_000, evenly)
+	home := n.oldestHomes(1)[0]
+	r, _ := n.relayOf(home)
+	people := n.membersOf(home)
+	for i, from := range people {
+		if i == len(people)/2 {
+			n.kill(home)
+		}
+		if n.move(from, r.Carrier).Carrier == r.Carrier {
+			t.Fatalf("person %d of %d was sold that look", i, len(people))
+		}
+	}
+}
+
 // Bug 4371.
 func TestARelayIsToldOnlyOnceSeveralHaveLeftIt(t *testing.T) {
 	for people, needed := range map[int]int{1: 2, 2: 2, 3: 3, 12: 3} {

@@ -13,6 +13,7 @@ But with that mended, a starved run sold `udp` to four people again. Their home'
 - A home sums its people's objections to each way. Successors and standbys are chosen among the least avoided first.
 - The looks that a mover avoids leave its reach, so its voucher waits. That holds only while some relay of another look could yet be given. In a lane with no credit it gets an open home of the wanted look even if someone has left that. If three people and a quarter have left each, it gets its old look, or keeps its voucher if its line has shown that it lost UDP.
 - A client names, and records, the look of the relay that the council says is in service.
+- Those who stayed in a retired home until its relay died do not keep its look. The next run of the trial had sold it to one of them, who had lost it unawares.
 - A client that leaves a relay over UDP, and hears no STUN, says so.
 
 | tried or weighed | why not |
