@@ -24,4 +24,4 @@ One thing did get worse. In `lost-then-strike` a wave finds a lane with no credi
 | **the same, unless three and a quarter have** | **117,297** | **3,613** | **0.029%** |
 
 We expected waiting to save the vouchers, and do not know why it saved so few. Our first guess at the cause, that they shared idle relays which were blocked, was wrong: forbidding that changed nothing.
-The fifth row is the cheapest, but three puzzles for each open home would let a censor have people sold the look that they had lost. The last costs 8% more moves in this scenario than revision 4 did. Under it `follow` peaks at 38.0% against 37.8%, and `followed` at 7.7% against 8.4%.
+The fifth row is the cheapest, but three puzzles for each open home would let a censor have people sold the look that they had lost. The last cost 8% more moves in this scenario than revision 4 did. Since nobody keeps the look of a retired home, that is 4%: 113,502 moves, and 2,873 asks with several. Under it `follow` peaks at 38.0% against 37.8%, and `followed` at 7.7% against 8.4%.

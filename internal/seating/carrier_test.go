@@ -147,7 +147,7 @@ func TestAHomeIsOpenedForACarrierThatNoOpenHomeHas(t *testing.T) {
 func TestThoseWhoOutliveTheirRelayKeepItsCarrier(t *testing.T) {
 	n := foundOn(t, 800, 40_000, evenly)
 	id := n.oldestHomes(1)[0]
-	n.homes.get(id).left = 1000
+	n.homes.get(id).restored = true // so that it gets no successor
 	old := n.kill(id)
 	for _, who := range n.membersOf(id) {
 		if n.move(who, old.Carrier).Carrier != old.Carrier {
