@@ -1,6 +1,6 @@
-# 5060 to 5064: holes in the new restore
+# 5060 to 5066: holes in the new restore
 
-**Found by** a model that had not written [the proof](../4800-whole-needs-a-proof.md), on real processes. Each showed as "Nothing is lost".
+**Found by** a model that had not written [the proof](../4800-whole-needs-a-proof.md), on real processes. All but the last showed as "Nothing is lost".
 
 ## 5060: a plain copy of 259a0610's `log-copy` was believed
 
@@ -39,3 +39,25 @@
 **Fix.** A link that has led to another disk must still do so, or newcomers wait.
 
 **Cost.** One small read for each block. Only Linux tells disks apart. **Test.** `TestALinkThatLedToAnotherDiskMustStillDoSo`.
+
+## 5065: a folder that had been given up before the backup was believed
+
+**Cause.** A copy on another disk could be 32 blocks behind the backup. The refusal even advised linking it.
+
+**Fix.** A copy is a proof only if it knows more than the backup. One that knows as much needs `--vouch`, and one that knows less counts for nothing.
+
+**Cost.** If the folder was out of reach from before the backup until the loss, the restore is lossy though nobody was told anything. **Test.** `TestALogCopyThatIsBehindTheBackupProvesNothing`.
+
+## 5066: a backup that had been started in a later era was refused
+
+**Cause.** The member had made that era's folder, with nothing in it, and the newest folder was taken. 259a0610 did the same.
+
+**Fix.** It is the newest that has a snapshot. **Cost.** None. **Test.** `TestASecondRestoreOfABackupLosesNothing`.
+
+## 4802: a replay from an origin did not begin as members do
+
+**Found by** the check of 5061, in the gate: `TestASecondRestoreOfABackupLosesNothing` with seed 318709018, and one of 48 seeded worlds.
+
+**Cause.** Members save an origin as their first snapshot, and load that. The replay went straight on. After a lossy restore, that now and then gave another result for the first block; which count differs was not traced. Before the check, it would have passed unseen.
+
+**Fix.** The replay saves and loads it too. That seed fails without this, and passes with it. **Cost.** One more load for each era that is crossed.

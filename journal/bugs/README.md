@@ -400,7 +400,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4801](4801-an-origin-differed-by-its-signatures.md) A sound origin was refused after a recalled amendment.
 - [4355](4355-later-checkpoints-were-ignored.md) A restore ignored later checkpoints without a word.
 - [4438](4438-whole-restores-were-not-judged.md) The second client and Varnia excused restores that must be whole.
-- [5060](5060-holes-in-the-new-restore.md) A copy of an old `log-copy`, a replay under other rules (5061), a late operator (5062), a folder that was never marked (5063), and a lost mount (5064).
+- [5060](5060-holes-in-the-new-restore.md) A copy of an old `log-copy`, a replay under other rules (5061), a late operator (5062), a folder that was never marked (5063), a lost mount (5064), a folder that was given up (5065), and a backup that had been started (5066).
 - [4053](4053-full-disks-at-witnesses.md) Full disks at both gateways stopped every move.
 - [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
 - [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.
@@ -781,3 +781,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.
 - [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
+- [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
