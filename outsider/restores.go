@@ -137,7 +137,9 @@ func whole(w *world) {
 		for _, id := range slices.Concat(ids, later) {
 			again := &identity{name: id.name, seed: id.seed}
 			w.require(c.spend(again, nil, nil).OK && again.home == id.home, "%s keeps its home", id.name)
-			w.require(!c.spend(again, id.voucher, nil).OK || again.home == id.home, "its voucher buys no other")
+			friend := c.newIdentity("friend")
+			invited := c.homeRequest(friend.seed, c.epochAt(now()), id.voucher, id.seed)
+			w.require(!c.redeem(friend, "invited", func(int) []byte { return invited }).OK, "its voucher, as an invitation, buys no other")
 		}
 		w.requireNothingLost(later[0], spare)
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** The scenario `whole` restores one copy twice, with nothing excused. Varnia excuses nothing for one witness of four or more, or for an earlier era's backup.
 
-**Cost.** None.
+**Cost.** None. Varnia's operators still add `--lossy` whenever waiting cannot help, so a needless loss is caught only if it loses an identity or a seat, and not if it only voids spares.
 
 **Tests.** `TestARestoreExcusesNothingForOneWitnessOfFour`, and that scenario. See also [4800](../4800-whole-needs-a-proof.md).
