@@ -10,8 +10,4 @@ The test is `TestOnlyDropsOnTheWayOutCountAgainstAClientsEvidence`.
 
 **5095.** Three streams to one dead site made the status say that sites do not answer, during a download of over two minutes. A site whose stream has answered and is still open now counts. The test is `TestALongDownloadShowsThatSitesAnswer`.
 
-## 5092 is open
-
-If under an eighth of relays have another look, someone whose border stops TLS is sold `tls` again, and pays three times before the plain way is offered. Before [4252](4252-no-dial-without-tls.md) they paid nothing, and showed their relay.
-
-Neither remedy was built. The council could answer "no home", or the client could stop paying after the second such relay. But a border that blocks addresses after the connection looks the same, so on a network that is mostly `tls` either would hold its people with a blocked relay.
+The same tester found [5092](5092-sold-tls-again.md).

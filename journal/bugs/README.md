@@ -781,4 +781,6 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.
 - [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
-- [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
+- [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095).
+- [5092](5092-sold-tls-again.md) Behind a border that stops TLS, people paid three times for `tls`. They now pay once and wait 5 minutes; the rest is open.
+- [5120](5120-a-starved-relay-that-does-not-say-it-drops.md) An edit of a test hid a payment to leave a starved relay. Open.

@@ -294,7 +294,11 @@ func (m *Machine) save() {
 // moveDelay returns how long it is until another move is allowed. The long waits of a frozen line are for a relay that still carries something.
 func (m *Machine) moveDelay() time.Duration {
 	gone := m.inquiry != nil && m.inquiry.word.Prospect == message.NoneWillCome
-	return m.failures.Wait(m.carriesLittle() && !gone, m.step.Date)
+	wait := m.failures.Wait(m.carriesLittle() && !gone, m.step.Date)
+	if gone {
+		return wait
+	}
+	return max(wait, m.waitForConsent())
 }
 
 // carriesLittle reports whether the relay freezes or trickles. The line may do that to every relay.
@@ -355,14 +359,14 @@ func (m *Machine) moveFailed(f *machine.Failure) {
 
 // moved adopts a new home however late it comes, since its voucher has been spent.
 func (m *Machine) moved(e machine.Moved) {
-	way := m.home().Way
+	from := m.home()
 	m.endInquiry()
 	for _, t := range []*machine.Task{&m.look, &m.move, &m.settle} {
 		m.step.Cancel(&t.ID)
 		*t = machine.Task{}
 	}
-	if way != 0 { // A move counts against that, whatever its reason.
-		m.failures = m.failures.Left(way, m.carriesLittle(), m.step.Date)
+	if from.Way != 0 { // A move counts against that, whatever its reason.
+		m.failures = m.failures.Moved(from, m.carriesLittle(), m.step.Date)
 	}
 	m.hasHome, m.unserved, m.settle.After, m.controls.told = true, saved.Unserved{}, machine.Never, m.step.Time
 	m.paths.Replace(e.Relays)

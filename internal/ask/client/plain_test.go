@@ -156,3 +156,60 @@ func TestThePlainWayIsOfferedOnlyOnceNoMoveHasHelped(t *testing.T) {
 		}
 	}
 }
+
+// Bug 5092. The council has no other look to give, or too few to let anyone ask for them.
+func TestWhoeverIsSoldTLSAgainIsOfferedThePlainWayAndWaitsToPay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4 + seeds()/50) {
+		w, plain := onTLS(seed, func(w *world) {
+			w.vouchers = 5
+			for _, r := range w.all {
+				r.Contact.Carrier = uint8(kinds.TLS)
+			}
+		})
+		w.stopsTLS = true
+		w.launch()
+		if !w.within(time.Minute, func() bool { return w.paid == 1 }) {
+			t.Fatalf("seed %d: it did not ask for another look", seed)
+		}
+		first := w.lastPaid
+		if !w.within(timing.Frozen, func() bool { return w.view.OfferPlain }) || w.paid != 1 {
+			t.Fatalf("seed %d: it paid %d times, and offers the plain way: %v", seed, w.paid, w.view.OfferPlain)
+		}
+		if seed%4 < 2 { // A restart neither forgets the wait nor begins it again.
+			w.run(2 * time.Minute)
+			w.launch()
+		}
+		if w.run(first.Add(timing.DoubtBound).Sub(w.now)); w.paid != 1 || !w.view.OfferPlain || !plain.IsZero() {
+			t.Fatalf("seed %d: within the bound on doubt it paid %d times, and dialled plainly at %v: %+v", seed, w.paid, plain, w.view)
+		}
+		if !w.within(time.Minute, func() bool { return w.paid == 2 }) {
+			t.Errorf("seed %d: it is held past the bound: %s", seed, w.lastEvidence())
+		}
+	}
+}
+
+// The wait is only for the same failure twice, and only while the plain way is untried.
+func TestOtherFailuresOfTLSAreLeftWithinTheMinute(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second string
+		agreed        bool
+	}{
+		"the first was silent":     {blocked, works, false},
+		"the second is silent":     {works, blocked, false},
+		"the plain way failed too": {swallows, swallows, true},
+	} {
+		w, _ := onTLS(1, func(w *world) {
+			w.vouchers, w.agreed = 5, c.agreed
+			for _, r := range w.all {
+				r.Contact.Carrier = uint8(kinds.TLS)
+			}
+		})
+		w.stopsTLS, w.fresh = true, []string{c.second}
+		w.set(w.inService(), c.first)
+		w.launch()
+		if !w.within(2*time.Minute, func() bool { return w.paid == 2 }) {
+			t.Errorf("%s: it paid %d times", name, w.paid)
+		}
+	}
+}

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // paidAtStarvedRelays counts the worlds in which the client pays while its relay runs only in bursts, for 30 s, and says so to its portal.
-func paidAtStarvedRelays(worlds int, losesPackets bool) (paid int) {
+func paidAtStarvedRelays(worlds int, losesPackets, saysItDrops bool) (paid int) {
 	for seed := range uint64(worlds) {
 		w := newWorld(seed)
 		w.rtt = 50*time.Millisecond + w.upTo(300*time.Millisecond)
@@ -28,7 +30,7 @@ func paidAtStarvedRelays(worlds int, losesPackets bool) (paid int) {
 			}
 			w.run(stall)
 			w.set(r, works)
-			w.observe(r.portal, liveness.Strained{Relay: r.Key, Drops: losesPackets})
+			w.observe(r.portal, liveness.Strained{Relay: r.Key, Drops: saysItDrops})
 		}
 		w.run(2 * timing.Settle)
 		paid += w.paid
@@ -38,9 +40,18 @@ func paidAtStarvedRelays(worlds int, losesPackets bool) (paid int) {
 
 func TestAStarvedRelayCostsNoVoucher(t *testing.T) {
 	for _, losesPackets := range []bool{false, true} {
-		if paid := paidAtStarvedRelays(seeds()/2, losesPackets); paid > 0 {
+		if paid := paidAtStarvedRelays(seeds()/2, losesPackets, losesPackets); paid > 0 {
 			t.Errorf("losing packets: %v; %d of %d paid", losesPackets, paid, seeds()/2)
 		}
+	}
+}
+
+// The relay loses packets, and says only that it is strained.
+func TestAStarvedRelayThatDoesNotSayItDropsCostsNoVoucher(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Racy(t, 5120, "paid to leave a starved relay")
+	if paid := paidAtStarvedRelays(seeds()/2, true, false); paid > 0 {
+		t.Errorf("%d of %d paid to leave a starved relay", paid, seeds()/2)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -44,7 +45,14 @@ type failure struct {
 	at    time.Time
 	froze bool // its connections kept being cut short, and were not silent
 	ended bool // something has worked since
+	fled  bool // TLS was seen to be stopped, and the move asked for another look
 }
+
+// The bits of the byte that says how a relay failed.
+const (
+	frozeBit = 1 << iota
+	fledBit
+)
 
 // A Log is the latest failures, oldest first. Its zero value is empty. Its methods
 // never change it in place, so copies may be shared.
@@ -55,7 +63,16 @@ func (l *Log) Code(c *wire.Codec) {
 	wire.ListOf(c, &l.failures, maxFailures, func(f *failure) {
 		c.U8(&f.way)
 		c.Time(&f.at)
-		c.Bool(&f.froze)
+		var how uint8
+		if f.froze {
+			how |= frozeBit
+		}
+		if f.fled {
+			how |= fledBit
+		}
+		if wire.Enum(c, &how, frozeBit|fledBit); c.Reading() {
+			f.froze, f.fled = how&frozeBit != 0, how&fledBit != 0
+		}
 		c.Bool(&f.ended)
 	})
 }
@@ -78,6 +95,13 @@ func (l Log) current(now time.Time) []failure {
 func (l Log) Left(way uint8, froze bool, now time.Time) Log {
 	failures := append(l.current(now), failure{way: way, at: now, froze: froze})
 	return Log{failures[max(0, len(failures)-maxFailures):]}
+}
+
+// Moved is Left, for a move that has been made.
+func (l Log) Moved(from Home, froze bool, now time.Time) Log {
+	after := l.Left(from.Way, froze, now)
+	after.failures[len(after.failures)-1].fled = from.stopsTLS() && !l.MayBeStrict(from, Line{}, now)
+	return after
 }
 
 // Worked returns the log after one connection by a way has delivered so many
@@ -116,6 +140,17 @@ func (l Log) Wait(freezing bool, now time.Time) time.Duration {
 		return 0
 	}
 	return max(0, moves[len(moves)-1].at.Add(wait).Sub(now))
+}
+
+// WaitIfSoldAgain returns how much longer to stay with a home to which TLS is stopped, if the move that bought it
+// fled just that. The council then has too few of any other look, and another voucher would buy the same.
+// The wait is bounded, since a border that blocks single addresses once they have connected looks no different.
+func (l Log) WaitIfSoldAgain(h Home, now time.Time) time.Duration {
+	moves := l.streak(now)
+	if !h.stopsTLS() || len(moves) == 0 || !moves[len(moves)-1].fled {
+		return 0
+	}
+	return max(0, moves[len(moves)-1].at.Add(timing.DoubtBound).Sub(now))
 }
 
 // grown returns baseWait multiplied by a factor so many times, up to a limit. For no times it returns firstWait.

@@ -257,3 +257,20 @@ func TestALineThatBlocksPunchedRelaysAsksForAnOpenPort(t *testing.T) {
 		t.Error("it still asks after one has worked")
 	}
 }
+
+func TestAWalletRemembersThatAMoveFledTLS(t *testing.T) {
+	stopped := Home{Way: TLS, Filtered: true}
+	for _, froze := range []bool{false, true} {
+		kept := Log{}.Moved(stopped, froze, start)
+		var read Log
+		if err := wire.Unmarshal(wire.Marshal(&kept), &read); err != nil || !slices.Equal(read.failures, kept.failures) {
+			t.Fatalf("it kept %+v, and read %+v: %v", kept, read, err)
+		}
+		if wait := read.WaitIfSoldAgain(stopped, start.Add(time.Minute)); wait != 4*time.Minute {
+			t.Errorf("a minute after the move it waits %v more", wait)
+		}
+		if served, _ := read.Worked(TLS, ThawBytes+1, start); served.WaitIfSoldAgain(stopped, start) > 0 {
+			t.Error("it waits though TLS has worked since")
+		}
+	}
+}
