@@ -153,7 +153,7 @@ func (w *Witnesses) awaitsLogCopy() error {
 // keepLogCopy runs until ctx ends.
 func (w *Witnesses) keepLogCopy(ctx context.Context) {
 	defer context.AfterFunc(ctx, w.copy.disk.GiveUp)()
-	log := blocklog.Open(filepath.Join(w.Dir, LogCopyLink))
+	log := blocklog.OpenOnlyCopy(filepath.Join(w.Dir, LogCopyLink))
 	for {
 		news, wait := w.news.Next(), calmInterval
 		w.noteLink()

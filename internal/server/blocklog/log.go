@@ -35,7 +35,7 @@ const (
 	// MaxFile bounds a file.
 	MaxFile = fileBytes + headerSize + control.MaxParcel
 
-	// A log takes no more than maxBytes, nor more than half of the room that its disk would have without it.
+	// A log takes no more than maxBytes, nor a witness's more than half of the room that its disk would have without it.
 	maxBytes = 8 << 30
 	// pruneEvery is for files that grow slowly.
 	pruneEvery = time.Hour
@@ -47,6 +47,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Log struct {
 	dir      string
 	limit    int64
+	onlyCopy bool
 	reserve  reserve
 	tails    sync.Map // a *tail for each member
 	pruning  sync.Mutex
@@ -64,6 +65,13 @@ type tail struct {
 // Open returns the log in dir, which need not exist yet.
 func Open(dir string) *Log {
 	return &Log{dir: dir, limit: maxBytes, reserve: reserve{path: filepath.Join(dir, reserveFile)}}
+}
+
+// OpenOnlyCopy is Open for blocks that nobody else keeps. On a full disk it fails to add any, and drops none.
+func OpenOnlyCopy(dir string) *Log {
+	l := Open(dir)
+	l.onlyCopy = true
+	return l
 }
 
 func (l *Log) folder(member uint16) string { return filepath.Join(l.dir, strconv.Itoa(int(member))) }

@@ -44,7 +44,7 @@ func (l *Log) prune(added int64) {
 		l.reserve.fill(total)
 	}
 	limit := l.limit
-	if free, known := host.FreeBytes(l.dir); known {
+	if free, known := host.FreeBytes(l.dir); known && !l.onlyCopy {
 		limit = min(limit, (free+total)/2)
 	}
 	for total+added > limit {
