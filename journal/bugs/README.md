@@ -789,3 +789,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
 - [5131](5131-what-is-left-of-the-restore.md) A gateway's copy can count as sound too early; a void trial (5132); full disks at the gateways (4053). All open.
 - [4702](4702-a-full-disk-pruned-the-only-copy.md) A full disk pruned a lone server's only copy of its log; and a hung one outlasts its link (4703, open).
+- [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.

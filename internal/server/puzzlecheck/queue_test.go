@@ -238,12 +238,14 @@ func TestQueue(t *testing.T) {
 		}
 		p, _ := puzzle.New(seed, small)
 		scoreOf := func(solution []byte) puzzle.Score { s, _ := p.Stamp(solution); return s }
-		junk := [][]byte{stampedJunk(small), stampedJunk(small), stampedJunk(small)}
-		slices.SortFunc(junk, func(a, b []byte) int { return cmp.Compare(scoreOf(a), scoreOf(b)) })
-		good := solve(t, seed, small)
-		for scoreOf(good) >= scoreOf(junk[0]) {
-			good = restamp(p, good)
+		// The strongest of many right stamps, and the weakest of many wrong ones. To draw until one beats the other has no bound.
+		byScore := func(a, b []byte) int { return cmp.Compare(scoreOf(a), scoreOf(b)) }
+		right, junk := [][]byte{solve(t, seed, small)}, [][]byte{}
+		for range 24 {
+			right, junk = append(right, restamp(p, right[0])), append(junk, stampedJunk(small))
 		}
+		slices.SortFunc(junk, byScore)
+		good, junk := slices.MinFunc(right, byScore), junk[len(junk)-3:]
 
 		free := occupy(q)
 		strong := start(junk[0])
