@@ -8,7 +8,7 @@
 #   country.sh rehearse BIN DIR [FLAGS]         the last three, in small, on loopback addresses
 #
 # BIN has varnia and hopscotchd; for slow motion or profiles, those of "varnia build BIN". FLAGS are for "varnia run", and override
-# the ones here. These variables can be set: SCENARIO, COUNCIL, GATEWAYS, PORTALS, LIFELINES, LARGE, DROP and PIECE.
+# the ones here. These variables can be set: SCENARIO, COUNCIL, GATEWAYS, PORTALS, LIFELINES, LARGE, PROBE, FIRSTS, DROP, UNFIT and PIECE.
 set -euo pipefail
 here=$(dirname "$0")
 
@@ -20,29 +20,38 @@ tenth() {
 		--warmup 110s --slow-motion "4,-10s:3,${wave:?the scenario needs a blocking_wave}s:10,$((wave + 15))s:5,$((wave + 30))s:3" "${@:3}"
 }
 
-# The first host stays first. The fastest of the rest get the council and then the other servers, and the DROP slowest nothing.
+# order prints the probes of the hosts that are to take part, as journal 5140 says. The best of the first FIRSTS gathers the record.
+# The rest follow from the best down, so that the council gets the best. The last DROP are spares, and those in UNFIT are the first such.
 order() {
-	head -n 1 "$1"
-	tail -n +2 "$1" | LC_ALL=C sort -k2,2gr -k1,1 | head -n "-${DROP:-0}"
+	local ranked first
+	ranked=$(awk -v unfit=" ${UNFIT:-} " 'index(unfit, " " $1 " ") { $2 = 0.01 } 1' "$1")
+	first=$(head -n "${FIRSTS:-1}" <<<"$ranked" | best | sed -n 1p)
+	echo "$first"
+	grep -vxF "$first" <<<"$ranked" | best | head -n "-${DROP:-0}"
 }
 
-# Each portal shares a host of eight cores with a gateway or a lifeline, whose peaks are earlier and shorter (journal 3340).
+best() { LC_ALL=C sort -k2,2gr -k1,1; }
+
+# Servers are sized as docs/operating.md says. Each member and portal has a host of eight cores, and gateways and lifelines are two to a host.
 host() {
 	local bin=$1 dir=$2 address index
-	local council=${COUNCIL:-7} gateways=${GATEWAYS:-42} portals=${PORTALS:-70} lifelines=${LIFELINES:-28}
+	local council=${COUNCIL:-7} gateways=${GATEWAYS:-40} portals=${PORTALS:-44} lifelines=${LIFELINES:-30}
 	mkdir -p "$dir"
-	"$bin/varnia" probe --hosts "@$3" --index "$4" >"$dir/probes"
-	order "$dir/probes" | cut -d ' ' -f 1 >"$dir/hosts"
+	"$bin/varnia" probe --for "${PROBE:-20s}" --hosts "@$3" --index "$4" >"$dir/probes"
+	order "$dir/probes" >"$dir/chosen"
+	cut -d ' ' -f 1 "$dir/chosen" >"$dir/hosts"
 	address=$(sed -n "$(($4 + 1))s/ .*//p" "$dir/probes")
 	index=$(awk -v address="$address" '$1 == address { print NR - 1 }' "$dir/hosts")
 	if [ -z "$index" ]; then
 		echo "this host is among the slowest, and is left out"
 		return
 	fi
+	echo "this host is machine $index"
 	"$bin/varnia" run "${SCENARIO:-$here/surge.toml}" --hopscotch "$bin/hopscotchd" --out "$dir/out" --state "$dir/disks" \
-		--hosts "@$dir/hosts" --index "$index" --powers "$(order "$dir/probes" | cut -d ' ' -f 2 | paste -sd ,)" \
-		--large "${LARGE:-$((1 + council + portals))}" \
-		--council "$council" --gateways "$gateways" --portals "$portals" --lifelines "$lifelines" --warmup 150s "${@:5}"
+		--hosts "@$dir/hosts" --index "$index" --powers "$(cut -d ' ' -f 2 "$dir/chosen" | paste -sd ,)" \
+		--large "${LARGE:-$((1 + council + portals + (gateways + lifelines + 1) / 2))}" \
+		--council "$council" --gateways "$gateways" --portals "$portals" --lifelines "$lifelines" --warmup 175s "${@:5}"
+	if ((index == 0)); then cp "$dir/probes" "$dir/chosen" "$dir/out"; fi
 	"$bin/varnia" gather "$dir/out" --hosts "@$dir/hosts" --index "$index"
 }
 
@@ -63,7 +72,7 @@ check() {
 
 rehearse() {
 	local bin=$1 dir=$2 i pid pids=() failed=0
-	export SCENARIO=${SCENARIO:-$here/surge-rehearsal.toml} COUNCIL=4 GATEWAYS=3 PORTALS=2 LIFELINES=1 LARGE=3 DROP=1 PIECE=500K
+	export SCENARIO=${SCENARIO:-$here/surge-rehearsal.toml} COUNCIL=4 GATEWAYS=3 PORTALS=2 LIFELINES=1 LARGE=3 PROBE=3s DROP=1 PIECE=500K
 	mkdir -p "$dir"
 	printf '127.250.0.%d\n' 1 2 3 4 5 6 >"$dir/hosts"
 	for i in 0 1 2 3 4 5; do

@@ -150,7 +150,7 @@ func (cfg *Config) checkRoom(ctx context.Context, p *plan.Plan) error {
 	var c complaints
 	b := burdenOf(p, cfg.Machine)
 	cfg.lacksRoom(&c, b.calmMiB+b.waveMiB)
-	probe := ProbeMachine(time.Second)
+	probe := ProbeMachine(time.Second, 0)
 	wave, _ := cfg.Scenario.FirstWave()
 	_, least := calm{own: b.standing.Seconds()}.need(b, 1, 1, cfg.SlowMotion.FactorAt(wave))
 	cfg.needPower(&c, least <= probe.Power, "its power is %.1f, and its people alone need %.1f", probe.Power, least)
@@ -175,7 +175,6 @@ func (m *machine) checkFitness(ctx context.Context) error {
 	inCalm, inWave := calmOf(m.meter.lately(), cores, m.SlowMotion.FactorAt(-usageEvery)).need(b, m.cfg.speed, m.SlowMotion.Least(0), m.SlowMotion.FactorAt(wave))
 	fmt.Fprintf(m.cfg.Progress, "of %d processors at speed %.2f, the calm needs %.1f and the wave about %.1f\n", cores, m.cfg.speed, inCalm, inWave)
 	m.cfg.needPower(&c, inCalm <= calmBusy*float64(cores), "the calm alone takes %.1f of its %d processors", inCalm, cores)
-	m.cfg.needPower(&c, b.wave == 0 || inWave <= float64(cores), "the wave would take about %.1f of its %d processors", inWave, cores)
 	m.cfg.lacksRoom(&c, b.waveMiB)
 	kind, files := m.meter.mostFiles()
 	c.unless(files <= calmBusy, "a process (%s) has %.0f%% of the open files that it may", kind, 100*files)

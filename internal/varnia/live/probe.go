@@ -3,6 +3,7 @@ package live
 import (
 	"crypto/ecdh"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -17,34 +18,52 @@ type Probe struct {
 	Cores int
 	// Speed is that of one processor while it runs, and Power that of all together, less what others take of them.
 	Speed, Power float64
-	FreeMiB      int64
+	// Taken is the share of its processors that others took from work that sleeps and wakes. A host that takes little
+	// from processors that spin may take most of those (journal 5140).
+	Taken   float64
+	FreeMiB int64
 }
 
-// Worth is the power to count on. A host that takes a little from processors that spin takes far more
-// from those that sleep and wake (journal 3340).
+// Worth is the power to count on.
 func (p Probe) Worth() float64 {
 	const least = 0.01
-	kept := min(p.Power/(p.Speed*float64(p.Cores)), 1)
-	return max(p.Power*kept*kept*kept, least)
+	return max(p.Power*(1-p.Taken), least)
 }
 
-// ProbeMachine keeps every processor busy for so long.
-func ProbeMachine(lasts time.Duration) Probe {
+// ProbeMachine keeps every processor busy for one time, and then half busy for another.
+func ProbeMachine(spins, naps time.Duration) Probe {
+	const workersPerCore, nap = 8, 500 * time.Microsecond
+	cores := runtime.NumCPU()
+	began, before := time.Now(), ownCPU()
+	work := float64(exchange(cores, spins, 0)) * float64(usualExchange)
+	p := Probe{Cores: cores, Speed: work / float64(max(ownCPU()-before, 1)), Power: work / float64(time.Since(began)), FreeMiB: freeMiB()}
+	if naps > 0 {
+		began, before, all := time.Now(), ownCPU(), readProcessors()
+		exchange(workersPerCore*cores, naps, nap)
+		own := float64(ownCPU()-before) / float64(time.Since(began)) / float64(cores)
+		now := readProcessors()
+		p.Taken = max(now.stolenSince(all), now.busySince(all)-own) // Some kernels charge what was stolen to the process as well.
+	}
+	return p
+}
+
+// exchange has workers agree keys for so long, with a random nap of that mean after each, and returns how many they agreed.
+func exchange(workers int, lasts, nap time.Duration) int64 {
 	key, _ := ecdh.X25519().GenerateKey(rand.Reader) // It cannot fail.
 	var (
-		workers sync.WaitGroup
-		done    atomic.Int64
+		all  sync.WaitGroup
+		done atomic.Int64
 	)
-	began, before := time.Now(), ownCPU()
-	for range runtime.NumCPU() {
-		workers.Go(func() {
+	began := time.Now()
+	for range workers {
+		all.Go(func() {
 			for more := true; more; more = time.Since(began) < lasts {
 				_, _ = key.ECDH(key.PublicKey())
 				done.Add(1)
+				time.Sleep(mathrand.N(2*nap + 1))
 			}
 		})
 	}
-	workers.Wait()
-	work := float64(done.Load()) * float64(usualExchange)
-	return Probe{runtime.NumCPU(), work / float64(max(ownCPU()-before, 1)), work / float64(time.Since(began)), freeMiB()}
+	all.Wait()
+	return done.Load()
 }

@@ -50,12 +50,9 @@ func (c *country) scheduling(kind string) func() error {
 }
 
 // yields reports whether a kind of process gets only the processors that others on its machine leave. Thousands of phones yield
-// to relays and nodes. Gateways and lifelines yield to a portal, since a client can turn to another of those.
+// to relays and nodes.
 func (c *country) yields(kind string) bool {
-	if kind == clientsPart {
-		return c.Layout.Shared() && c.Layout.Inland == 0 && c.Scenario.Demand.Online > 0
-	}
-	return c.vast() && scenario.Role(kind).Fronted() && len(c.local(scenario.Portal)) > 0
+	return kind == clientsPart && c.Layout.Shared() && c.Layout.Inland == 0 && c.Scenario.Demand.Online > 0
 }
 
 // vast reports whether a run is populous, and on several machines.

@@ -190,17 +190,24 @@ func (p *placer) place(m *Member) {
 	}
 }
 
-// machineOfListed returns where the nth listed server runs, from 1. The first machine comes last: it has the censor.
-// It and the council's machines get no other server, if the rest are enough to keep those of each role apart.
+// machineOfListed returns where the nth listed server runs, from 1: the members come first, then gateways, portals and lifelines.
+// The first machine has the censor. If the large ones are enough, it and each member and portal have one to themselves, and
+// gateways and lifelines share the rest. Otherwise all take them in turn.
 func (l Layout) machineOfListed(n int) int {
 	if l.Large == 0 {
 		return n % (l.Machines() - l.Inland)
 	}
-	kept := 1 + l.Council
-	if rest := l.Large - kept; n >= kept && rest >= max(l.Gateways, l.Portals, l.Lifelines) {
-		return kept + (n-kept)%rest
+	alone := 1 + l.Council + l.Portals
+	switch fronted, portal := n-1-l.Council, n-1-l.Council-l.Gateways; {
+	case l.Large <= alone || fronted < 0:
+		return n % l.Large
+	case portal < 0:
+		return alone + fronted%(l.Large-alone)
+	case portal < l.Portals:
+		return 1 + l.Council + portal
+	default:
+		return alone + (fronted-l.Portals)%(l.Large-alone)
 	}
-	return n % l.Large
 }
 
 // spare is what to add to a new port so that it is free at an old address.

@@ -47,12 +47,12 @@ func TestWeakHostsGetFewerClients(t *testing.T) {
 	}
 }
 
-func TestServersShareHostsWithOtherRolesButNotWithTheCouncil(t *testing.T) {
+func TestOnlyGatewaysAndLifelinesShareHostsIfThereAreEnough(t *testing.T) {
 	// Two members, two gateways, three portals and a lifeline are listed in that order.
 	for large, want := range map[int][]int{
-		9: {1, 2, 3, 4, 5, 6, 7, 8},
-		6: {1, 2, 3, 4, 5, 3, 4, 5},
-		5: {1, 2, 3, 4, 0, 1, 2, 3}, // Two portals would otherwise share a host.
+		9: {1, 2, 6, 7, 3, 4, 5, 8},
+		8: {1, 2, 6, 7, 3, 4, 5, 6},
+		6: {1, 2, 3, 4, 5, 0, 1, 2},
 	} {
 		l := Layout{Hosts: make([]netip.Addr, 12), Large: large, Council: 2, Gateways: 2, Portals: 3, Lifelines: 1}
 		var got []int

@@ -1,0 +1,21 @@
+# 5140: choosing hosts before time zero
+
+**Problem.** No run of the whole country has been valid. Two or three rented hosts in a hundred turn bad, lose their links, and void it ([3341](3341-the-country-again.md)). A probe that spins does not find them.
+
+## The rule, written before any run
+
+1. All hosts are probed at the same moment, just before the world is founded. Each spins for 3 s, which gives its power. It then does 20 s of work that sleeps and wakes, on about half of its processors.
+   Its worth is that power, less the share of its processors that its host or other programs took during the 20 s.
+2. The best of the first three hosts has the censor, and gathers the record. The rest are ranked by worth, and the last are spares, which run nothing: 12 of 256, or 2 of 23.
+3. In that order come seven members, with a host each; 44 portals, with a host each; and 40 gateways and 30 lifelines, two to a host. Those are the sizes in the operator's guide, but for four more portals, whose hosts also run Varnia's proxy. No server yields to another.
+4. The other hosts share all 2,000,000 people, 40,000 relays and 10,000 nodes by their worth, as before.
+5. At time zero, a minute before the wave, the roll call gives the start up if a host has a relay that is not ready, too few of its people connected, over a twentieth of them on a lifeline, too little memory, or a calm that takes 85% of its processors.
+   A second start then probes again, and takes those hosts as its first spares. It goes on whatever its roll call says. There is no third.
+6. No host is left out after time zero, and no start is judged by its wave. The scenario and the checker are unchanged.
+
+The roll call no longer refuses a host by its estimate of the wave, which is good only to a third, and made every large run need `--overfull`. That hid the complaints that matter.
+
+## The questions, each written before its run
+
+1. Does the rule leave out a host that is made bad on purpose, and is a fifteenth valid with this layout? One machine has neither tunnels nor hosts that take its processors.
+   We expect both. The code is that before the speed work, whose new rules for paying have never met late timers on real machines, so we expect under 90% with a relay in 15 s.
