@@ -19,3 +19,19 @@ The roll call no longer refuses a host by its estimate of the wave, which is goo
 
 1. Does the rule leave out a host that is made bad on purpose, and is a fifteenth valid with this layout? One machine has neither tunnels nor hosts that take its processors.
    We expect both. The code is that before the speed work, whose new rules for paying have never met late timers on real machines, so we expect under 90% with a relay in 15 s.
+
+## The first rehearsal
+
+It was a fifteenth of `surge-short` at 8d042435, on 23 hosts, for 24 core-hours. One host had a program that took three fifths of each processor, at the highest priority.
+That host was left out, and so was one whose own host took a third of it. **The run was valid and clean.** All had traffic within 8 s, and 82.8% a relay within 15. It showed three faults of the harness.
+
+- **A first start was given up,** before founding, by a second copy of the estimate of the wave: two hosts had a power of 5.2 and 5.3, and were thought to need 5.4. That is now only a warning. The start that followed had `--overfull`.
+- **The first probe hardly slept.** It used Go's timers, which wake all sleepers together once a millisecond, so a host had 2,000 to 10,000 interrupts a second where the run has 35,000. It now sleeps in the kernel, and makes 60,000. Both forms were tried on the same hosts:
+
+  | percent that its host took | of the five that lost over 20 in some 15 s of the run | of the other sixteen |
+  |---|---|---|
+  | in the first probe, just before the run | 10; 2; 3; 0; 0 | 0 to 8 |
+  | in the second, twice, just after it | 22 and 18; 24 and 31; 5 and 6; 3 and 1; 10 and 12 | 0 to 6 for twelve, and up to 12, 19, 28 and 33 for the rest |
+
+  So it sees far more of what a run loses, and it misses some: what a host takes changes within a minute.
+- **A dead relay's kernel lives on,** since Varnia imitates a death above the sockets. With no imitated delay between them, a portal takes its acknowledgements for a starved machine's, and waits 45 s. That befell one death of 192, and seven people. On several machines a relay is now at least 10 ms from everyone.

@@ -123,8 +123,8 @@ func (c *complaints) unless(fine bool, format string, args ...any) {
 	}
 }
 
-// needPower complains of too few processors only in a run on several machines. The estimate is good to about a third,
-// and one machine wastes little by trying: the checker voids its run if it falls behind.
+// needPower complains of too few processors only in a run on several machines. One machine wastes little by trying:
+// the checker voids its run if it falls behind.
 func (cfg *Config) needPower(c *complaints, fine bool, format string, args ...any) {
 	if cfg.Layout.Shared() {
 		c.unless(fine, format, args...)
@@ -153,7 +153,9 @@ func (cfg *Config) checkRoom(ctx context.Context, p *plan.Plan) error {
 	probe := ProbeMachine(time.Second, 0)
 	wave, _ := cfg.Scenario.FirstWave()
 	_, least := calm{own: b.standing.Seconds()}.need(b, 1, 1, cfg.SlowMotion.FactorAt(wave))
-	cfg.needPower(&c, least <= probe.Power, "its power is %.1f, and its people alone need %.1f", probe.Power, least)
+	if least > probe.Power { // The estimate is good only to about a third, so it refuses nothing.
+		fmt.Fprintf(cfg.Progress, "this machine may be too slow: its power is %.1f, and its people alone need %.1f\n", probe.Power, least)
+	}
 	cfg.speed = probe.Speed
 	return cfg.rollCall(ctx, c)
 }

@@ -3,7 +3,6 @@ package live
 import (
 	"crypto/ecdh"
 	"crypto/rand"
-	mathrand "math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -32,14 +31,14 @@ func (p Probe) Worth() float64 {
 
 // ProbeMachine keeps every processor busy for one time, and then half busy for another.
 func ProbeMachine(spins, naps time.Duration) Probe {
-	const workersPerCore, nap = 8, 500 * time.Microsecond
+	const nap = 60 * time.Microsecond // With the kernel's slack that wakes a machine about as often as a run does.
 	cores := runtime.NumCPU()
 	began, before := time.Now(), ownCPU()
 	work := float64(exchange(cores, spins, 0)) * float64(usualExchange)
 	p := Probe{Cores: cores, Speed: work / float64(max(ownCPU()-before, 1)), Power: work / float64(time.Since(began)), FreeMiB: freeMiB()}
 	if naps > 0 {
 		began, before, all := time.Now(), ownCPU(), readProcessors()
-		exchange(workersPerCore*cores, naps, nap)
+		exchange(cores, naps, nap)
 		own := float64(ownCPU()-before) / float64(time.Since(began)) / float64(cores)
 		now := readProcessors()
 		p.Taken = max(now.stolenSince(all), now.busySince(all)-own) // Some kernels charge what was stolen to the process as well.
@@ -47,7 +46,7 @@ func ProbeMachine(spins, naps time.Duration) Probe {
 	return p
 }
 
-// exchange has workers agree keys for so long, with a random nap of that mean after each, and returns how many they agreed.
+// exchange has workers agree keys for so long, with a nap after each, and returns how many they agreed.
 func exchange(workers int, lasts, nap time.Duration) int64 {
 	key, _ := ecdh.X25519().GenerateKey(rand.Reader) // It cannot fail.
 	var (
@@ -60,7 +59,9 @@ func exchange(workers int, lasts, nap time.Duration) int64 {
 			for more := true; more; more = time.Since(began) < lasts {
 				_, _ = key.ECDH(key.PublicKey())
 				done.Add(1)
-				time.Sleep(mathrand.N(2*nap + 1))
+				if nap > 0 {
+					napThread(nap)
+				}
 			}
 		})
 	}
