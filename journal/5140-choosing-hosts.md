@@ -35,3 +35,5 @@ That host was left out, and so was one whose own host took a third of it. **The 
 
   So it sees far more of what a run loses, and it misses some: what a host takes changes within a minute.
 - **A dead relay's kernel lives on,** since Varnia imitates a death above the sockets. With no imitated delay between them, a portal takes its acknowledgements for a starved machine's, and waits 45 s. That befell one death of 192, and seven people. On several machines a relay is now at least 10 ms from everyone.
+
+Each process of about 700 phones also collected its garbage about once in the wave, by its profile, which stalls them all together. A real phone's heap is a thousandth of that. On several machines those processes, and the relays', now collect 3 to 9 s before the first wave. That spares them about 7% of their work in it, and its gain was not measured alone.

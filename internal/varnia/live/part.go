@@ -75,6 +75,9 @@ func RunPart(ctx context.Context, args []string) error {
 	if kind == clientsPart {
 		listener.Go(func() { c.stalls.Watch(listener.ctx) })
 	}
+	if kind == clientsPart || kind == relaysPart {
+		listener.Go(func() { c.collectBeforeWave(listener.ctx) })
+	}
 	if c.needsNews(kind) {
 		listener.Go(func() {
 			if !c.news.follow(listener.ctx) {

@@ -1,6 +1,8 @@
 package live
 
 import (
+	"context"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"time"
@@ -85,6 +87,15 @@ func (c *country) claims() (perOnline, perCarried int) {
 		return 1200 << 10, 320 << 10
 	}
 	return 600 << 10, 200 << 10
+}
+
+// collectBeforeWave has a part of many phones or relays collect its garbage shortly before the first wave of a vast run. A collection
+// in the wave would stall hundreds of them together, as none of their own would. Servers are left as they are.
+func (c *country) collectBeforeWave(ctx context.Context) {
+	const soonest, latest = 9 * time.Second, 3 * time.Second
+	if wave, ok := c.Scenario.FirstWave(); ok && c.vast() && c.sleepUntil(ctx, wave-latest-rand.N(soonest-latest)) {
+		runtime.GC()
+	}
 }
 
 // claimMemory touches memory that the heap will need. Otherwise the kernel would
