@@ -36,4 +36,13 @@ That host was left out, and so was one whose own host took a third of it. **The 
   So it sees far more of what a run loses, and it misses some: what a host takes changes within a minute.
 - **A dead relay's kernel lives on,** since Varnia imitates a death above the sockets. With no imitated delay between them, a portal takes its acknowledgements for a starved machine's, and waits 45 s. That befell one death of 192, and seven people. On several machines a relay is now at least 10 ms from everyone.
 
-Each process of about 700 phones also collected its garbage about once in the wave, by its profile, which stalls them all together. A real phone's heap is a thousandth of that. On several machines those processes, and the relays', now collect 3 to 9 s before the first wave. That spares them about 7% of their work in it, and its gain was not measured alone.
+Each process of about 700 phones also collected its garbage about once in the wave, by its profile, which stalls them all together. A real phone's heap is a thousandth of that. On several machines those processes, and the relays', now collect 15 to 25 s before the first wave. That spares them about 7% of their work in it, and its gain was not measured alone.
+
+## A second reading
+
+A model that wrote none of this read the changes, and tried the ranking and the layout at full size. It confirmed that the people, the wave, the faults, the seed and the checker are the same, and that nothing can drop a host after time zero. From its list, before the whole run:
+
+- The collection was moved from 3 to 9 s before the wave, since a relay that it stalled would still have been saying so when it died.
+- A start that is given up now gathers its record. Many open files no longer give one up. A disk with under 1 GiB free does, which rule 5 forgot.
+- **What flatters a result.** The 10 ms and the collection both help, and the second knows when the wave comes. A gateway or lifeline can borrow its neighbour's four cores, and has far more memory than the guide asks for, so it collects less often.
+  Servers have more hosts than in 3341, so part of any gain over that run is not the code's.

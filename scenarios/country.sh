@@ -24,7 +24,7 @@ tenth() {
 # The rest follow from the best down, so that the council gets the best. The last DROP are spares, and those in UNFIT are the first such.
 order() {
 	local ranked first
-	ranked=$(awk -v unfit=" ${UNFIT:-} " 'index(unfit, " " $1 " ") { $2 = 0.01 } 1' "$1")
+	ranked=$(awk -v unfit=" $(tr -s ',[:space:]' ' ' <<<"${UNFIT:-}") " 'index(unfit, " " $1 " ") { $2 = 0.01 } 1' "$1")
 	first=$(head -n "${FIRSTS:-1}" <<<"$ranked" | best | sed -n 1p)
 	echo "$first"
 	grep -vxF "$first" <<<"$ranked" | best | head -n "-${DROP:-0}"
@@ -34,7 +34,7 @@ best() { LC_ALL=C sort -k2,2gr -k1,1; }
 
 # Servers are sized as docs/operating.md says. Each member and portal has a host of eight cores, and gateways and lifelines are two to a host.
 host() {
-	local bin=$1 dir=$2 address index
+	local bin=$1 dir=$2 address index failed=0
 	local council=${COUNCIL:-7} gateways=${GATEWAYS:-40} portals=${PORTALS:-44} lifelines=${LIFELINES:-30}
 	mkdir -p "$dir"
 	"$bin/varnia" probe --for "${PROBE:-20s}" --hosts "@$3" --index "$4" >"$dir/probes"
@@ -50,9 +50,11 @@ host() {
 	"$bin/varnia" run "${SCENARIO:-$here/surge.toml}" --hopscotch "$bin/hopscotchd" --out "$dir/out" --state "$dir/disks" \
 		--hosts "@$dir/hosts" --index "$index" --powers "$(cut -d ' ' -f 2 "$dir/chosen" | paste -sd ,)" \
 		--large "${LARGE:-$((1 + council + portals + (gateways + lifelines + 1) / 2))}" \
-		--council "$council" --gateways "$gateways" --portals "$portals" --lifelines "$lifelines" --warmup 175s "${@:5}"
+		--council "$council" --gateways "$gateways" --portals "$portals" --lifelines "$lifelines" --warmup 175s "${@:5}" || failed=$?
+	mkdir -p "$dir/out" # A start that was given up keeps its record too.
 	if ((index == 0)); then cp "$dir/probes" "$dir/chosen" "$dir/out"; fi
 	"$bin/varnia" gather "$dir/out" --hosts "@$dir/hosts" --index "$index"
+	return "$failed"
 }
 
 pack() {

@@ -178,8 +178,9 @@ func (m *machine) checkFitness(ctx context.Context) error {
 	fmt.Fprintf(m.cfg.Progress, "of %d processors at speed %.2f, the calm needs %.1f and the wave about %.1f\n", cores, m.cfg.speed, inCalm, inWave)
 	m.cfg.needPower(&c, inCalm <= calmBusy*float64(cores), "the calm alone takes %.1f of its %d processors", inCalm, cores)
 	m.cfg.lacksRoom(&c, b.waveMiB)
-	kind, files := m.meter.mostFiles()
-	c.unless(files <= calmBusy, "a process (%s) has %.0f%% of the open files that it may", kind, 100*files)
+	if kind, files := m.meter.mostFiles(); files > calmBusy {
+		m.note("At time zero a process (%s) of machine %d had %.0f%% of the open files that it may.", kind, m.Machine, 100*files)
+	}
 	m.checkReady(&c)
 	if len(c) > 0 {
 		m.note("Machine %d was unfit at time zero: %s.", m.Machine, strings.Join(c, "; "))

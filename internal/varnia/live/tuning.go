@@ -92,7 +92,7 @@ func (c *country) claims() (perOnline, perCarried int) {
 // collectBeforeWave has a part of many phones or relays collect its garbage shortly before the first wave of a vast run. A collection
 // in the wave would stall hundreds of them together, as none of their own would. Servers are left as they are.
 func (c *country) collectBeforeWave(ctx context.Context) {
-	const soonest, latest = 9 * time.Second, 3 * time.Second
+	const soonest, latest = 25 * time.Second, 15 * time.Second // A relay that it stalled has stopped saying so by then.
 	if wave, ok := c.Scenario.FirstWave(); ok && c.vast() && c.sleepUntil(ctx, wave-latest-rand.N(soonest-latest)) {
 		runtime.GC()
 	}
