@@ -19,6 +19,8 @@ The roll call no longer refuses a host by its estimate of the wave, which is goo
 
 1. Does the rule leave out a host that is made bad on purpose, and is a fifteenth valid with this layout? One machine has neither tunnels nor hosts that take its processors.
    We expect both. The code is that before the speed work, whose new rules for paying have never met late timers on real machines, so we expect under 90% with a relay in 15 s.
+2. Which form of the council is quickest on seven sound machines, with 85,000 moves in 2 s and one member killed? On one machine the members and the generators take each other's processors.
+3. Is a fifteenth still valid and clean with the speed changes, and what is left of the miss? We expect 96% in 15 s, with only second rounds later. Does it help a server's host to have touched its memory before?
 
 ## The first rehearsal
 
@@ -46,3 +48,5 @@ A model that wrote none of this read the changes, and tried the ranking and the 
 - A start that is given up now gathers its record. Many open files no longer give one up. A disk with under 1 GiB free does, which rule 5 forgot.
 - **What flatters a result.** The 10 ms and the collection both help, and the second knows when the wave comes. A gateway or lifeline can borrow its neighbour's four cores, and has far more memory than the guide asks for, so it collects less often.
   Servers have more hosts than in 3341, so part of any gain over that run is not the code's.
+
+A start that was then given up on one machine showed a fault in gathering. One host sent its record while the first's proxy still had the port, and took that proxy's refusal for a receipt. The first then waited three minutes for it. A sender now checks the byte.

@@ -312,6 +312,7 @@ func TestRelaysUpdateAtSpreadOutTimes(t *testing.T) {
 		var watchers []*Watcher
 		for range relays {
 			w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(releaseOf("v2.0.0").Way("")).Ways, Spread: spread}
+			check(t, memory(w.Dir).put(release.Head, releaseOf("v2.0.0")[release.Head]))
 			ctx, stop := context.WithCancel(t.Context())
 			w.Log, w.Restart = slog.New(slog.DiscardHandler), func() { restarts <- time.Since(began); stop() }
 			watchers = append(watchers, w)
@@ -322,7 +323,7 @@ func TestRelaysUpdateAtSpreadOutTimes(t *testing.T) {
 		for range relays - 1 {
 			last = <-restarts
 		}
-		if first < spread/4 || last > spread+4*time.Minute || last-first < spread/4 {
+		if first < spread/4 || last > spread+2*time.Minute || last-first < spread/4 {
 			t.Errorf("they restarted after %v to %v", first, last)
 		}
 		for _, w := range watchers {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"example.com/hopscotch/internal/gatewayhttp"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/listener"
@@ -117,18 +118,72 @@ func TestPeersThatTakeNoRepliesKeepFewGoroutines(t *testing.T) {
 	})
 }
 
-// Bug 2780: a front resets a stream when its client hangs up.
-func TestAFloodOfResetsLetsHeldRequestsFinish(t *testing.T) {
+func resetBesideAHeldRequest(t *testing.T, pause time.Duration) {
 	withOrigin(t, func(o *origin) {
 		p := o.player()
 		p.post(1, "slow")
 		for i := range uint32(10 * maxStreams) {
 			begin(p.Framer, 2*i+3)
 			p.WriteRSTStream(2*i+3, http2.ErrCodeCancel)
-			time.Sleep(time.Millisecond)
+			time.Sleep(pause)
 		}
 		if end, _, _ := p.after(20*time.Second, 1); end != "whole" {
 			o.t.Errorf("the held request ends with %q", end)
+		}
+	})
+}
+
+// Bug 2780: a front resets a stream when its client hangs up.
+func TestAFloodOfResetsLetsHeldRequestsFinish(t *testing.T) {
+	resetBesideAHeldRequest(t, time.Millisecond)
+}
+
+func TestABurstOfResetsLetsHeldRequestsFinish(t *testing.T) {
+	knownbug.Racy(t, 5141, "the held request ends with")
+	resetBesideAHeldRequest(t, 0)
+}
+
+// overPipe serves one connection of HTTP/2 with no buffer between its ends, and so many places for transfers.
+func overPipe(t *testing.T, places int64) (near net.Conn, d *door, o *origin, entrance *listener.Listener) {
+	near, far := net.Pipe()
+	t.Cleanup(func() { near.Close() })
+	o = &origin{t: t}
+	d = &door{Config: o.config(), transfers: quota.NewPool(places), probe: newProbe()}
+	entrance = listener.New(intakeListener{pipeListener{conn: far}, quota.NewPool(maxIntake)}, 1)
+	conn, _ := entrance.Accept()
+	c, handed := newCaller(conn.(*listener.Conn)), handedListener{entrance, make(chan net.Conn), t.Context().Done()}
+	go d.httpServer(t.Context(), true).Serve(handed)
+	handed.hand(secureConn{pace(conn, c), c})
+	return near, d, o, entrance
+}
+
+// Bug 2781: the peer stops reading its socket, and goes on asking.
+func TestAPeerThatDoesNotReadKeepsFewGoroutinesAndNotForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = 8
+		near, _, _, _ := overPipe(t, places)
+		go io.Copy(io.Discard, near)
+		io.WriteString(near, http2.ClientPreface)
+		w := http2.NewFramer(near, nil)
+		w.WriteSettings()
+		time.Sleep(time.Second)
+		near.SetReadDeadline(time.Now())
+		near.SetWriteDeadline(time.Now().Add(resetWait / 10))
+		synctest.Wait()
+
+		before := runtime.NumGoroutine()
+		for i := range uint32(4 * maxStreams) {
+			if i < 2*places {
+				begin(w, 2*i+1) // The first write to block is the reset of one of these.
+			} else {
+				head(w, 2*i+1, true, get...)
+			}
+			synctest.Wait()
+		}
+		more := runtime.NumGoroutine() - before
+		time.Sleep(2 * resetWait)
+		if left := runtime.NumGoroutine() - before; more > 2*(maxUnanswered+places) || left > 0 {
+			t.Errorf("%d more goroutines, and later %d", more, left)
 		}
 	})
 }
@@ -218,15 +273,7 @@ func FuzzHTTP2(f *testing.F) {
 	f.Add(seed.Bytes(), false)
 	f.Fuzz(func(t *testing.T, frames []byte, reads bool) {
 		synctest.Test(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			defer near.Close()
-			o := &origin{t: t}
-			d := &door{Config: o.config(), transfers: quota.NewPool(8), probe: newProbe()}
-			entrance := listener.New(intakeListener{pipeListener{conn: far}, quota.NewPool(maxIntake)}, 1)
-			conn, _ := entrance.Accept()
-			c, handed := newCaller(conn.(*listener.Conn)), handedListener{entrance, make(chan net.Conn), t.Context().Done()}
-			go d.httpServer(t.Context(), true).Serve(handed)
-			handed.hand(secureConn{pace(conn, c), c})
+			near, d, o, entrance := overPipe(t, 8)
 			if reads {
 				go io.Copy(io.Discard, near)
 			}

@@ -27,7 +27,10 @@ import (
 
 // A sender gives its index in four bytes, a tar archive, and the index again to show that it is whole, all deflated. It is answered
 // with one byte once all of that is in files. Until then it keeps trying.
-const retryEvery = 250 * time.Millisecond
+const (
+	received   = 1
+	retryEvery = 250 * time.Millisecond
+)
 
 // A roll is a set of machines.
 type roll map[int]bool
@@ -73,7 +76,10 @@ func sendOnce(ctx context.Context, addr string, machine int, dir string) error {
 	if err := errors.Join(out.Close(), buffered.Flush()); err != nil {
 		return err
 	}
-	_, err = io.ReadFull(conn, make([]byte, 1))
+	var said [1]byte
+	if _, err = io.ReadFull(conn, said[:]); err == nil && said[0] != received {
+		return errors.New("another program has the receiver's port") // The run's proxy does, until the first machine's part ends.
+	}
 	return err
 }
 
@@ -129,7 +135,7 @@ func receive(conn net.Conn, dir string) (machine int, err error) {
 	if _, err := io.Copy(io.Discard, in); err != nil { // Closing with bytes unread could lose the answer.
 		return 0, err
 	}
-	_, err = conn.Write([]byte{1})
+	_, err = conn.Write([]byte{received})
 	return int(index), err
 }
 

@@ -77,3 +77,21 @@ func TestABadArchiveLeavesItsMachineMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherProgramsAnswerIsNoReceipt(t *testing.T) {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	go func() {
+		if conn, err := ln.Accept(); err == nil {
+			defer conn.Close()
+			conn.Write([]byte{5, 0xff}) // as a SOCKS proxy refuses
+			io.Copy(io.Discard, conn)
+		}
+	}()
+	if sendOnce(t.Context(), ln.Addr().String(), 1, t.TempDir()) == nil {
+		t.Error("it took the output for delivered")
+	}
+}
