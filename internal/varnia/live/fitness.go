@@ -123,8 +123,8 @@ func (c *complaints) unless(fine bool, format string, args ...any) {
 	}
 }
 
-// needPower complains of too few processors only in a run on several machines. The estimate is good to about a third,
-// and one machine wastes little by trying: the checker voids its run if it falls behind.
+// needPower complains of too few processors only in a run on several machines. One machine wastes little by trying:
+// the checker voids its run if it falls behind.
 func (cfg *Config) needPower(c *complaints, fine bool, format string, args ...any) {
 	if cfg.Layout.Shared() {
 		c.unless(fine, format, args...)
@@ -150,10 +150,12 @@ func (cfg *Config) checkRoom(ctx context.Context, p *plan.Plan) error {
 	var c complaints
 	b := burdenOf(p, cfg.Machine)
 	cfg.lacksRoom(&c, b.calmMiB+b.waveMiB)
-	probe := ProbeMachine(time.Second)
+	probe := ProbeMachine(time.Second, 0)
 	wave, _ := cfg.Scenario.FirstWave()
 	_, least := calm{own: b.standing.Seconds()}.need(b, 1, 1, cfg.SlowMotion.FactorAt(wave))
-	cfg.needPower(&c, least <= probe.Power, "its power is %.1f, and its people alone need %.1f", probe.Power, least)
+	if least > probe.Power { // The estimate is good only to about a third, so it refuses nothing.
+		fmt.Fprintf(cfg.Progress, "this machine may be too slow: its power is %.1f, and its people alone need %.1f\n", probe.Power, least)
+	}
 	cfg.speed = probe.Speed
 	return cfg.rollCall(ctx, c)
 }
@@ -175,10 +177,10 @@ func (m *machine) checkFitness(ctx context.Context) error {
 	inCalm, inWave := calmOf(m.meter.lately(), cores, m.SlowMotion.FactorAt(-usageEvery)).need(b, m.cfg.speed, m.SlowMotion.Least(0), m.SlowMotion.FactorAt(wave))
 	fmt.Fprintf(m.cfg.Progress, "of %d processors at speed %.2f, the calm needs %.1f and the wave about %.1f\n", cores, m.cfg.speed, inCalm, inWave)
 	m.cfg.needPower(&c, inCalm <= calmBusy*float64(cores), "the calm alone takes %.1f of its %d processors", inCalm, cores)
-	m.cfg.needPower(&c, b.wave == 0 || inWave <= float64(cores), "the wave would take about %.1f of its %d processors", inWave, cores)
 	m.cfg.lacksRoom(&c, b.waveMiB)
-	kind, files := m.meter.mostFiles()
-	c.unless(files <= calmBusy, "a process (%s) has %.0f%% of the open files that it may", kind, 100*files)
+	if kind, files := m.meter.mostFiles(); files > calmBusy {
+		m.note("At time zero a process (%s) of machine %d had %.0f%% of the open files that it may.", kind, m.Machine, 100*files)
+	}
 	m.checkReady(&c)
 	if len(c) > 0 {
 		m.note("Machine %d was unfit at time zero: %s.", m.Machine, strings.Join(c, "; "))
