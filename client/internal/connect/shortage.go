@@ -8,6 +8,9 @@ import (
 	"example.com/hopscotch/internal/proto/timing"
 )
 
+// leastCalm is how long a starved process must run without a stall, before any of its time counts as free of starvation.
+const leastCalm = 500 * time.Millisecond
+
 // A shortageWatch reads the host's meter while a relay is in doubt. At other times that would only cost a phone its battery.
 type shortageWatch struct {
 	meter        *host.Meter // nil unless it is watching
@@ -35,11 +38,13 @@ func (w *shortageWatch) read() (starved, dropping bool) {
 		return false, false
 	}
 	now := host.Steady()
-	fresh := w.meter.Between(w.last, now)
-	lately := w.meter.Between(now.Add(-max(fresh.Period, timing.MaxGap)), now)
+	fresh := w.meter.Between(now.Add(-max(now.Sub(w.last), leastCalm)), now)
+	metered := min(max(now.Sub(w.opened), 2*leastCalm), timing.MaxGap) // The meter may know nothing of the time before.
+	lately := w.meter.Between(now.Add(-max(fresh.Period, metered)), now)
 	before := w.unsent
-	w.last, w.unsent = now, w.meter.Unsent.Load() // Its own sockets fill only while it is starved, and other programs' say nothing of it.
-	return fresh.Lost > 0 && lately.Starved(), w.unsent > before
+	w.last, w.unsent = now, w.meter.Unsent.Load()
+	starved = fresh.Lost > 0 && lately.Starved()
+	return starved, w.unsent > before || starved && lately.Dropping() // Its own sockets fill only while it is starved, and other programs' say nothing of it.
 }
 
 // String is for the record of a payment.

@@ -52,6 +52,8 @@ func (e Evidence) byTrials() Verdict {
 		return Verdict{Lacks: Trials, At: e.nextTrial(t), Dials: e.dialsFor(trialWeight), Need: e.factNeeded(t)}
 	case e.Now.Time.Before(t.tried.Add(t.wait)):
 		return Verdict{Lacks: Failures, At: t.tried.Add(t.wait), Need: e.factNeeded(t)}
+	case !e.Starved.end().Before(t.last) && e.Line.Checked.Before(t.tried.Add(t.wait)): // An answer may lie unread, until a later one has been read.
+		return Verdict{Lacks: SteadyLine, Need: e.factNeeded(t)}
 	case !e.covers(t.vouched.Add(e.roundTrip() / 2)):
 		return Verdict{Lacks: AFreshFact, Need: e.factNeeded(t)}
 	}

@@ -32,7 +32,8 @@ type Evidence struct {
 	Unserved saved.Unserved
 	Trickles bool      // for timing.DoubtBound the relay has carried far less than the line does
 	Excused  time.Time // until then the line was not known to work, or the relay's portal saw a fault too
-	Unfit    time.Time // until then the client was starved, or dropped packets, so no silence that it met is evidence
+	Starved  Lapses    // in which the client was short of processors, and so read answers late
+	Dropped  Lapses    // in which its machine may have lost what went to the relay or came from it
 	Blamed   bool      // an earlier verdict found it blocked, and the client has been waiting to pay
 	HeldUp   time.Time // when a move last failed, or a puzzle ended
 	Indirect bool      // dials wait for a resolver or a gateway before they leave

@@ -37,7 +37,7 @@ func (e Evidence) Describe(reason message.Reason) string {
 	ago("fault_began", e.Relay.Lost)
 	ago("relay_answered", e.Relay.Gained)
 	ago("excused_until", e.Excused)
-	ago("unfit_until", e.Unfit)
+	ago("unfit_until", e.unfitUntil())
 	add("unserved", e.Unserved.Poorly)
 	add("trials", len(e.Line.Trials))
 	add("controls", e.Line.Controls)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/ask/client/paths"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/proto/fact"
@@ -18,6 +19,9 @@ func (e Evidence) silent() bool {
 	explained := func(a paths.Attempt) bool { return a.How.Explained() && !a.Ended.IsZero() }
 	return len(r.Attempts) > 0 && !r.Dialled.IsZero() && r.Gained.IsZero() && !slices.ContainsFunc(r.Attempts, explained)
 }
+
+// unfitUntil returns when the client last had a shortage of either kind.
+func (e Evidence) unfitUntil() time.Time { return machine.Latest(e.Starved.end(), e.Dropped.end()) }
 
 // counts reports whether an attempt had its chance of reaching the relay.
 func counts(a paths.Attempt) bool { return !a.How.Explained() && (!a.Guessed || a.How == paths.Silent) }

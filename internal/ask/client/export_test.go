@@ -14,3 +14,6 @@ func (m *Machine) Mislead(tamper func(*Evidence)) {
 func (e *Evidence) ForgetWhenTheFaultBegan() {
 	e.Relay.Lost, e.Excused, e.Line.lapses = time.Time{}, time.Time{}, nil
 }
+
+// ForgetEarlierDrops leaves only the moment at which they ended.
+func (e *Evidence) ForgetEarlierDrops() { e.Dropped = Lapses{{e.Dropped.end(), e.Dropped.end()}} }

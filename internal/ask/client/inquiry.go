@@ -110,13 +110,13 @@ func (m *Machine) gather() Evidence {
 	if since := relay.Unanswered; relay.Frozen && line.lossy() && !since.IsZero() && m.step.Past(since.Add(timing.Settle)) {
 		relay.Dialled, relay.Lost = since, machine.Latest(relay.Lost, since)
 	}
-	unfit := m.starved
+	var dropped Lapses
 	if relay.OverUDP { // Controls go over TCP, which has buffers of its own, and repeats what is lost.
-		unfit = machine.Latest(unfit, m.dropped)
+		dropped = m.dropped
 	}
 	return Evidence{
 		Now: m.step.Now, Word: q.word, Fact: q.fact, Line: line, Relay: relay,
-		Unserved: m.unserved, Excused: q.excused, Unfit: unfit, HeldUp: m.heldUp, Proof: q.verdict.Proof,
+		Unserved: m.unserved, Excused: q.excused, Starved: m.starved, Dropped: dropped, HeldUp: m.heldUp, Proof: q.verdict.Proof,
 		Trickles: m.trickle.proven(m.step.Time) && relay.Connected,
 		Blamed:   q.leaving != nil && *q.leaving == message.ForBlock,
 		Indirect: m.resolves || relay.Punched,

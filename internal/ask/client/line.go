@@ -26,20 +26,8 @@ type Line struct {
 	RTT          time.Duration // the usual round trip
 	Trials       []Trial       // the oldest first
 	Resumed      time.Time     // when it last came back from a lapse, or from going long unwatched
-	lapses       []lapse       // the oldest first
-}
-
-// A lapse is a time in which the line may have been down: from one control's answer until a later one got through.
-type lapse struct{ from, to time.Time }
-
-// workedFor returns when the line will have worked for d since some time, if it lapses no more.
-func (l Line) workedFor(d time.Duration, since time.Time) time.Time {
-	for _, p := range l.lapses {
-		if p.to.After(since) && p.from.Before(since.Add(d)) {
-			d, since = d-machine.Latest(p.from, since).Sub(since), p.to
-		}
-	}
-	return since.Add(d)
+	Checked      time.Time     // when the last control was sent that has been answered
+	lapses       Lapses        // in which it may have been down: from one control's answer until a later one got through
 }
 
 // A control is one exchange with a server.
@@ -102,16 +90,26 @@ func (c *controls) roundTrips(lifeline bool, handshake time.Duration) (rtt, yard
 
 // read judges the controls.
 func (c *controls) read(handshake time.Duration) (l Line) {
-	var usual time.Duration
-	l.RTT, usual = c.roundTrips(c.open.lifeline, handshake)
+	var same time.Duration
+	l.RTT, same = c.roundTrips(c.open.lifeline, handshake)
 	_, other := c.roundTrips(!c.open.lifeline, handshake)
+	usualFor := func(k control) time.Duration {
+		if k.lifeline == c.open.lifeline {
+			return same
+		}
+		return other
+	}
 	steady := true
 	setbacks := 0
 	for _, k := range slices.Backward(c.done) {
+		usual := usualFor(k)
 		broken := k.failed || k.late(usual) > mostLate(usual) || l.RTT > slowestControl
 		prompt := !broken && k.prompt(usual)
 		if broken || !prompt && k.trips == 1 {
 			setbacks++
+		}
+		if !k.failed {
+			l.Checked = machine.Latest(l.Checked, k.sent)
 		}
 		if last := c.done[len(c.done)-1]; last.sent.Add(last.took).Sub(k.sent) > controlLife {
 			continue
@@ -120,7 +118,7 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 		if broken {
 			l.Breaks++
 		}
-		if sameWay := k.lifeline == c.open.lifeline; k.dials > 0 && (sameWay && prompt || !sameWay && k.prompt(other)) {
+		if k.dials > 0 && prompt {
 			l.Trials = append(l.Trials, Trial{k.sent, k.dials})
 		}
 		answered := k.sent.Add(k.took)
@@ -139,7 +137,7 @@ func (c *controls) read(handshake time.Duration) (l Line) {
 		l.Rate = float64(setbacks) / float64(len(c.done))
 	}
 	slices.Reverse(l.Trials)
-	l.lapses, l.Resumed = c.lapses(usual)
+	l.lapses, l.Resumed = c.lapses(usualFor)
 	return l
 }
 
@@ -157,10 +155,11 @@ func (k control) prompt(usual time.Duration) bool {
 	return !k.failed && !queued && k.late(usual) <= repeat-50*time.Millisecond
 }
 
-func (c *controls) lapses(usual time.Duration) (list []lapse, resumed time.Time) {
+func (c *controls) lapses(usualFor func(control) time.Duration) (list Lapses, resumed time.Time) {
 	var from time.Time
 	down := false
 	for _, k := range c.done {
+		usual := usualFor(k)
 		ended, late := k.sent.Add(k.took), k.late(usual)
 		if k.sent.Sub(from) > timing.Settle {
 			resumed = k.sent
@@ -209,7 +208,9 @@ func mostLate(usual time.Duration) time.Duration { return 2*usual + 600*time.Mil
 // sendControl begins a control. A gateway's handshakes come first, and again after a failure, which may be that gateway's.
 func (m *Machine) sendControl() {
 	c, q := &m.controls, m.inquiry
-	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != (c.Failure != nil) // Each failure turns to the other.
+	_, usual := c.roundTrips(c.open.lifeline, m.step.Line.RTT)
+	turn := c.Failure != nil || c.open.sparse && c.open.trips == 1 && !c.open.prompt(usual) // A trial needs a prompt one, and a wave may have filled either.
+	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != turn
 	crossed := c.Failure == nil && !c.open.sent.Before(q.began) && q.opened || c.other.After(q.began) && m.step.Time.Sub(c.other) < slowestControl
 	c.open = control{sent: m.step.Time, trips: 1, lifeline: lifeline, sparse: q.evidence.silent(), crossed: crossed}
 	if len(c.done) == 0 || c.done[len(c.done)-1].sent.Before(q.began) {
@@ -257,6 +258,8 @@ func (m *Machine) controlAt() time.Time {
 		return c.At()
 	case q.verdict.Lacks == Trials && c.Failure == nil:
 		return machine.Latest(c.At(), m.watchAt())
+	case q.verdict.Lacks == SteadyLine && q.evidence.silent():
+		return c.At()
 	case sparse && q.verdict.Lacks != AWord && !l.Until.IsZero() && c.Failure == nil:
 		return machine.Never
 	case sparse:
@@ -278,10 +281,14 @@ func (m *Machine) watchAt() time.Time {
 	if !e.Indirect {
 		gap = m.trialAt().Sub(answered)
 	}
-	if gap <= unwatched || !answered.Before(e.passedBy()) {
+	most := unwatched
+	if m.step.Time.Sub(m.behind) < timing.Settle { // A timer that is a little too late would lose the whole gap.
+		most -= controlEvery
+	}
+	if gap <= most || !answered.Before(e.passedBy()) {
 		return machine.Never
 	}
-	return answered.Add(min(unwatched-timing.Beat, gap/2))
+	return answered.Add(min(most-timing.Beat, gap/2))
 }
 
 // giveUpAt returns when a ping will be of no use. Handshakes go on, since questions need them too.

@@ -22,7 +22,16 @@ func (e Evidence) passedBy() time.Time {
 	if r := e.Relay; r.Punched && r.Introduced.Sub(r.Dialled) > callTrips*e.Line.RTT { // No fact tells of a stall before the portal's run.
 		began = machine.Latest(began, machine.Earliest(e.runBegan(), r.Introduced).Add(e.roundTrip()))
 	}
-	return e.Line.workedFor(timing.Settle, machine.Latest(began, e.Excused, e.Unfit))
+	began = machine.Latest(began, e.Excused)
+	if !e.silent() { // A handshake may fail for the client's own slowness.
+		return outside(timing.Settle, began, e.Line.lapses, e.Dropped, e.Starved)
+	}
+	// A stall delays an answer, and loses none. If one is long, the controls show it as a lapse of the line.
+	passed := outside(timing.Settle, began, e.Line.lapses, e.Dropped)
+	if e.Relay.OverUDP { // Controls say nothing of datagrams, and a starved machine may lose those uncounted.
+		passed = machine.Latest(passed, outside(leastUnstarved, began, e.Line.lapses, e.Dropped, e.Starved))
+	}
+	return passed
 }
 
 // portalExplainsUntil returns how long a busy portal could have been the whole fault. It can stall a connection,

@@ -5,6 +5,8 @@ package client_test
 import (
 	"time"
 
+	"example.com/hopscotch/internal/ask/client/machine"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -43,10 +45,79 @@ func (w *world) aStarvedMachineIsBlocked(r *relay) string {
 	w.starved, w.dropping = true, w.random.IntN(2) == 0
 	w.set(r, pick(w, blocked, swallows, empty))
 	w.launch()
+	if r.state == blocked && !kinds.Kind(r.Contact.Carrier).OverUDP() { // Its controls and its dials go the same way.
+		if w.run(timing.Settle); w.offered {
+			return "it has not given the fault its time"
+		}
+		return w.backWithin(5*time.Second + 20*w.rtt)
+	}
 	if w.run(timing.DoubtBound); w.paid > 0 {
 		return w.wasted(false)
 	}
 	return w.backWithin(30*time.Second + 20*w.rtt)
+}
+
+// stall stops the client, and its meter says so. It then takes a step before it has read anything.
+func (w *world) stall(d time.Duration) {
+	if w.now.Before(w.pausedUntil) {
+		return
+	}
+	w.pausedUntil = w.now.Add(d)
+	w.after(d-1, func() {
+		was := w.starved
+		w.starved = true
+		w.stepTunnel()
+		w.starved = was
+	})
+}
+
+// The fault passes as late as it may, and the answers that show it wait to be read. Stalls come at random, or just as a control has been answered.
+func (w *world) stallsHideAFaultsEnd(*relay) string {
+	return w.passingFaults(func(r *relay) bool {
+		w.set(r, blocked)
+		w.after(timing.Settle-w.upTo(pick(w, time.Millisecond, 2*time.Second)), func() { w.set(r, works) })
+		w.lateness, r.further = pick(w, 0, w.upTo(700*time.Millisecond)), w.upTo(400*time.Millisecond)
+		longest, runs := pick(w, 700*time.Millisecond, 4*time.Second), pick(w, time.Second/4, 3*time.Second, time.Hour)
+		stall := func() { w.stall(100*time.Millisecond + w.upTo(longest)) }
+		w.onAction = func(a machine.Action) {
+			if _, ok := a.(machine.Ping); ok && r.state == works {
+				w.after(w.rtt+1, stall)
+			}
+		}
+		for at := w.upTo(7 * time.Second); at < 3*timing.Settle; at += w.upTo(longest + runs) {
+			w.after(at, stall)
+		}
+		w.run(3 * timing.Settle)
+		w.lateness, r.further, w.onAction = 0, 0, nil
+		return false
+	})
+}
+
+// The path fails for under timing.Settle in all. Between, the machine loses its own datagrams, and learns of that up to a second late.
+func (w *world) dropsSplitAFault(*relay) string {
+	return w.passingFaults(func(r *relay) bool {
+		left := timing.Settle - w.upTo(pick(w, 500*time.Millisecond, 3*time.Second))
+		for range 1 + w.random.IntN(3) {
+			part := w.upTo(left)
+			w.set(r, blocked)
+			w.run(part)
+			w.set(r, works)
+			if left -= part; !kinds.Kind(r.Contact.Carrier).OverUDP() {
+				continue
+			}
+			w.say("  the machine drops its datagrams")
+			w.dropsUDP = true
+			w.run(w.upTo(time.Second))
+			w.dropping = true
+			w.run(w.upTo(pick(w, time.Second, 8*time.Second)))
+			w.stepTunnel()
+			w.dropsUDP, w.dropping = false, false
+		}
+		w.set(r, blocked)
+		w.run(left)
+		w.set(r, works)
+		return false
+	})
 }
 
 // Bug 4200. The relay stalls, and its socket may lose all of this client's dials. It says so about once a second.

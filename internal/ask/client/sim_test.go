@@ -64,6 +64,8 @@ var promises = map[string]promise{
 	"nor for a long history of them":                     {400 * time.Millisecond, (*world).aLongHistory},
 	"nor for a fault that follows a guess at the time":   {400 * time.Millisecond, (*world).aFaultFollowsAGuess},
 	"nor on a machine that is starved":                   {time.Second, (*world).theMachineIsStarved},
+	"nor for a fault whose end it is slow to read":       {time.Second, (*world).stallsHideAFaultsEnd},
+	"nor for a fault on both sides of its own drops":     {time.Second, (*world).dropsSplitAFault},
 	"nor for a relay that is starved":                    {time.Second, (*world).aRelayIsStarved},
 	"nor for a fault on both sides of an outage":         {time.Second, (*world).anOutageSplitsAFault},
 	"nor for a relay that is slow after a fault":         {time.Second, (*world).aRelayIsSlowAfterAFault},
@@ -178,6 +180,8 @@ const (
 	oneFailureIsEnough      flaw = "the client takes one failure for many"
 	noFaultPasses           flaw = "the client does not wait for a fault of its own path to pass"
 	shortagesAreIgnored     flaw = "the client overlooks that it is starved, or drops packets"
+	answersAreReadAtOnce    flaw = "the client takes an answer that it has not read for none"
+	dropsDoNotAddUp         flaw = "the client counts the time in which it drops packets"
 	doubtHasNoBound         flaw = "the client waits for evidence for ever"
 	restartsForget          flaw = "the client forgets at a restart how long it has waited"
 	offersAreForgotten      flaw = "the client does not ask after a move that it gave up"
@@ -207,6 +211,10 @@ func (w *world) tamper(e *client.Evidence) {
 			e.Line.Trials = append(e.Line.Trials, client.Trial{Sent: a.Began, Weight: 12})
 		}
 		e.Relay.Attempts = slices.SortedStableFunc(slices.Values(slices.Repeat(e.Relay.Attempts, 12)), func(a, b paths.Attempt) int { return a.Began.Compare(b.Began) })
+	case answersAreReadAtOnce:
+		e.Line.Checked = machine.Never
+	case dropsDoNotAddUp:
+		e.ForgetEarlierDrops()
 	case doubtHasNoBound:
 		e.Unserved = saved.Unserved{Poorly: min(e.Unserved.Poorly, timing.Minute)}
 	case silenceIsEvidence:
@@ -229,6 +237,8 @@ func TestPlantedFlawsAreCaught(t *testing.T) {
 		busyPortalsAreIgnored:   "nobody pays for a relay's own fault",
 		noFaultPasses:           "nor for a passing fault of one path",
 		shortagesAreIgnored:     "nor on a machine that is starved",
+		answersAreReadAtOnce:    "nor for a fault whose end it is slow to read",
+		dropsDoNotAddUp:         "nor for a fault on both sides of its own drops",
 		doubtHasNoBound:         "no portal holds anyone past the bound",
 		restartsForget:          "no relay holds anyone for a minute",
 		offersAreForgotten:      "a late move is needed, and never lost",

@@ -139,7 +139,7 @@ func (e Evidence) failures() (list []failure) {
 		}
 		switch {
 		case e.Line.Since.IsZero(), a.Began.Before(e.Line.Since), e.Now.Time.Sub(a.Began) > timing.EvidenceLife:
-		case !counts(a), a.Tried == machine.Never, a.Began.Before(e.Unfit):
+		case !counts(a), a.Tried == machine.Never, a.Began.Before(e.unfitUntil()):
 		case a.How.Stalled() && a.Ended.Sub(a.Began) < e.blipStall():
 		case !e.inRun(a.Began, since):
 		default:

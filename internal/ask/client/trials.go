@@ -60,9 +60,9 @@ func (e Evidence) tally() tally {
 	t := tally{passed: e.passedBy(), wait: e.answerTime()}
 	if e.Relay.OverUDP || slices.ContainsFunc(e.Relay.Attempts, func(a paths.Attempt) bool { return a.How == paths.Unproven }) {
 		// No kernel answers for it, and it may be busy.
-		t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed).Add(paths.LongStall-t.wait))
+		t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed, e.Dropped.end()).Add(paths.LongStall-t.wait))
 	}
-	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Unfit, e.Now.Time.Add(-timing.EvidenceLife))
+	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Dropped.end(), e.Now.Time.Add(-timing.EvidenceLife))
 	trials := slices.DeleteFunc(slices.Clone(e.Line.Trials), func(k Trial) bool { return k.Sent.Before(from) })
 
 	first := e.Relay.Dialled // One blip that hid from the portal would have to explain all since this.

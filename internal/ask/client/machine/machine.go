@@ -24,7 +24,7 @@ type Now struct {
 	Clock timebound.Span // what is certain of that
 	Due   time.Time      // the next that the last step returned, or zero
 	Line  line.Reading
-	// Since the last step the process has been short of processors, or its machine has had no room to send datagrams.
+	// Since the last step the process has been short of processors, or its machine may have dropped its datagrams.
 	Starved, Dropping bool
 
 	Voucher        bool // the wallet has a valid one

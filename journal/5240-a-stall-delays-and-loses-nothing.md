@@ -1,0 +1,94 @@
+# 5240: A stall delays an answer, and loses none
+
+**Problem.** [2963](bugs/2963-a-starved-client-has-no-evidence.md)'s fix began a fault's 5 s again after every stall. `wave` paid 2 s for that ([5121](5121-what-the-fixes-cost-in-a-wave.md)). A fifteenth of `surge` on real machines fell from 96.4% with a relay in 15 s to 82.8%.
+
+## Who the last were
+
+These are the payments' own records from that fifteenth, at 8d042435. Seconds are from the wave, p50; p90; p99.
+
+| first decisions | people | decided |
+|---|---|---|
+| never starved | 4,228 | about 6.5 on each machine |
+| starved at some time | 1,280 | 14.7; 16.3; 23.4 |
+
+| machine | decided, p50 | its meter had lost | last starved at | late controls | usual round trip | drops |
+|---|---|---|---|---|---|---|
+| the best | 6.5 | 0.0 | | 0 | 0.2 | 0 |
+| the worst | 14.7 | 3.5 | 8.8 | 2 | 0.2 | 0 |
+
+A machine of phones has two bursts of work: the handshakes at 1 to 3 s, and the moves at 7 to 9 s. The first put the decision off until the second, which began the 5 s once more. So 3.5 s of stalls cost 8.2 s, while controls were answered and no counter showed a drop.
+
+## The floor
+
+With a round trip of 160 ms, and 250 ms more assumed of a relay that has not been met:
+
+| seconds | first round | second |
+|---|---|---|
+| the tunnel is late | 0.72 | |
+| the first dial is overdue, and the line is first shown to work | 0.17 | 0.41 |
+| the fault's time | 5 | 5 |
+| the last trial's wait: two round trips and 0.4 s | 0.72 | 1.22 |
+| **the floor,** on `tcp`, `tls` and `udp` | **6.6** | **6.6** |
+
+The client is at that in calm, and on real machines with processors to spare (6.5 and 6.8 s). Two of its timers come after the 5 s, and one before, so the floor with late timers is up to three times their lateness more. Behind NAT a dial counts from its receipt, which adds 0.6 s.
+**So two rounds take 13.2 s, and leave 1.8 for two moves and a connection.** Those took 2.4 s in the fifteenth.
+
+Every term is needed by a promise. We considered three cuts, and made none:
+
+| cut | gain | why not |
+|---|---|---|
+| Do not double the 250 ms that are assumed of a new relay | 0.25 s | A distant relay that is slow after a fault of nearly 5 s would cost a voucher |
+| Count from the first unanswered byte | 0.3 s | Nothing shows the line to work then, so an outage would count towards a fault |
+| Open a gateway as soon as the tunnel is late | 0.17 s | Every hiccup would show the client to a gateway |
+
+## The rule
+
+A process that stands still reads its answers late. Its kernel still receives them, and repeats a SYN. If the whole machine stands still, the controls show that as a lapse of the line, which is left out of the 5 s already. So the stall itself need not be.
+What it does threaten is the end: the answer to the last trial may lie unread. A starved client therefore sends one more control once that is due, and pays only when it has read the answer.
+
+UDP is another matter, since controls go over TCP. Time in which the machine counted a drop, or was starved and cannot count them (any system but Linux, and recent Android), is left out, and the rest is added up.
+The 96 mistakes of [3341](3341-the-country-again.md) were on UDP and on starved machines, and are still unexplained. So 2 s of the 5 must also be free of starvation, even if the counters show nothing.
+
+**What is given up.** A Linux machine that is starved, loses its datagrams uncounted while its TCP is prompt, and has a passing fault of 2 s or more just before or after that, now pays. Limit 324 says so. We know of no machine that loses them so.
+
+| option | verdict |
+|---|---|
+| Leave out only the time that the meter lost | With timers 0.3 s late it loses 86%, so the 5 s would take 35. It measures a queue, and not time that went unobserved |
+| Leave out all starved time, and add up the rest | Kept for relays that answer a little, whose handshakes may fail for the client's slowness. For silent ones it costs the whole of each burst |
+| Let STUN's answer show that UDP works | Most of the 96 lost their way to only 17 hosts of 168. STUN would have answered |
+
+## What else grew with lateness
+
+- **Slack was carried to the next relay,** and put off its questions. It is now at most half of the time for which the newest relay has been tried, and none in the first second.
+- **A timer 0.25 s late lost a whole second.** Controls left 1 s apart, and a gap of over 1.25 s is left out whole. While timers are late they now leave twice as often, which costs two requests.
+- **A gateway that kept stalling spoiled one trial after another,** while the lifeline was prompt. After a late control the client now turns from one to the other. Each control is judged by the round trip of its own way.
+
+## Each change
+
+On the fake clock, 100 worlds each: seconds to the decision, p50 of the first round; of the second. *Never* is over 40 s.
+
+| | 8d042435, `tcp` | `udp` | now, `tcp` | `udp` | without the change that is named, `udp` |
+|---|---|---|---|---|---|
+| calm | 6.6; 6.6 | 6.6; 6.6 | 6.6; 6.6 | 6.6; 6.6 | |
+| timers 0.3 s late | 8.8; 17.3 | 10.1; 17.3 | 7.3; 7.0 | 7.3; 7.0 | slack: 7.3; 10.8. Controls: 10.1; 9.8 |
+| timers 0.5 s late | 8.1; 35.1 | 22.9; 35.2 | 8.1; 7.6 | 8.0; 7.6 | slack: 8.0; 14.3. Controls: 22.9; 10.7 |
+| the same, and starved throughout | never | never | 8.3; 7.8 | **never** | |
+| two bursts of 2.5 s, with stalls of up to 0.3 s | 15.4; 6.6 | 15.4; 6.6 | 6.9; 6.6 | 6.9; 6.6 | |
+| with stalls of up to 0.7 s | 15.4; 6.6 | 15.5; 6.6 | 10.5; 6.6 | 10.5; 6.6 | |
+| one stall of up to 0.6 s in every 3 | never | never | 6.8; 6.8 | 6.8; 6.8 | |
+| one unsent datagram | 6.6; 6.6 | 8.7; 6.6 | 6.6; 6.6 | 7.8; 6.6 | |
+| a gateway that keeps stalling for up to 1 s | 7.7; 7.9 | 7.7; 8.1 | 6.8; 6.6 | 6.7; 6.6 | the turn: 7.7; 8.1 |
+| for up to 2 s | 10.2; 10.3 | 10.3; 11.7 | 6.9; 6.6 | 6.7; 6.6 | the turn: 10.3; 11.7 |
+
+The rows that are starved, or drop, owe their gain to the rule.
+
+## Tests
+
+Two new promises of the random worlds each catch a planted flaw: "nor for a fault whose end it is slow to read", and "nor for a fault on both sides of its own drops". "Nor on a machine that is starved" is unchanged. `TestLatenessIsNeitherMultipliedNorCarriedToTheNextRelay` holds the times.
+
+Two tests demanded that a starved client keep a relay on TCP that really is blocked, and were replaced. "A starved machine is held no longer than the bound" now demands that it give that fault its 5 s and then leave, and is as before for all other relays. `TestAStarvedClientPaysOnlyOnceItRunsProperlyAndSaysWhy` now has a relay that answers a little, and a new test has the silent one.
+
+## What stands in the way
+
+- **A machine that is starved without a break keeps a blocked relay on UDP,** on the lifeline, for up to 5 minutes: bug 3461.
+- **A control that the client reads late proves nothing,** since a lost packet looks the same. So stalls of 0.7 s with hardly a break still cost about as long as they last.
