@@ -128,12 +128,22 @@ func (m *Machine) OverdueAt() time.Time {
 	return at
 }
 
-// DoubtedAt is OverdueAt, but sooner if the relay in use is behind NAT: its dial has gone to a gateway already.
+// DoubtedAt is OverdueAt, but sooner if the relay in use, or one that has just been given, is behind NAT: its dial has gone to a gateway already.
 func (m *Machine) DoubtedAt() time.Time {
-	if r := m.conn.via; m.Adrift() && r != nil && r.punched() && !r.first.IsZero() && r.reached == tunnel.ReachedNothing {
-		return machine.Earliest(r.first.Add(m.roundTrip(r)), m.OverdueAt())
+	calling := func(r *relay) bool { return r.punched() && !r.first.IsZero() && r.reached == tunnel.ReachedNothing }
+	at := m.OverdueAt()
+	if !m.Adrift() {
+		return at
 	}
-	return m.OverdueAt()
+	if r := m.conn.via; r != nil && calling(r) {
+		at = machine.Earliest(at, r.first.Add(m.roundTrip(r)))
+	}
+	if n := len(m.relays); n > 0 && m.learned.After(m.began) {
+		if r := m.relays[n-1]; calling(r) && !r.introduced.IsZero() { // A sound one answers a round trip after its receipt.
+			at = machine.Earliest(at, r.introduced.Add(m.roundTrip(r)))
+		}
+	}
+	return at
 }
 
 // PressAt returns when a relay may have a round of dials ahead of its turn: once the
