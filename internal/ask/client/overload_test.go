@@ -7,7 +7,6 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/proto/timing"
 )
 
 // Overload delays one answer in five by a second, so no try at evidence can end. The client must not feed that.
@@ -128,7 +127,7 @@ func TestAClientDecidesSoonAfterABusyGatewayRecovers(t *testing.T) {
 			w, r := online(seed, []kinds.Kind{kinds.TCP, kinds.UDP}[seed%2])
 			w.set(r, blocked)
 			w.keepGatewayBusy(6*time.Second, longest)
-			if !w.within(11*time.Second, func() bool { return w.offered }) {
+			if !w.within(10*time.Second, func() bool { return w.offered }) {
 				t.Fatalf("seed %d, stalls of up to %v: it has not decided\n%s", seed, longest, strings.Join(w.log, "\n"))
 			}
 		}
@@ -153,19 +152,21 @@ func TestControlsGoOnAfterOneThatWasLate(t *testing.T) {
 	}
 }
 
-// The gateway sheds the client after 4.5 s, and the next control waits for its hint of 2.5 s, in which nothing shows the line.
+// The gateway sheds the client after 4.5 s, and the next control waits for its hint. Nothing shows the line during a long one.
 func TestTheCouncilsAnswerEndsALapse(t *testing.T) {
-	w, r := online(1, kinds.TCP)
-	w.lifeline = nil
-	w.set(r, blocked)
-	w.gatewayWakes = w.now.Add(5500 * time.Millisecond)
-	w.onAction = func(a machine.Action) {
-		if open, ok := a.(machine.OpenGateway); ok && w.now.Before(w.gatewayWakes) {
-			w.after(4500*time.Millisecond, func() { w.fail(open.ID, &machine.Failure{RetryAfter: 2500 * time.Millisecond}) })
+	for hint, limit := range map[time.Duration]time.Duration{time.Second: 6 * time.Second, 2500 * time.Millisecond: 8 * time.Second} {
+		w, r := online(1, kinds.TCP)
+		w.lifeline = nil
+		w.set(r, blocked)
+		w.gatewayWakes = w.now.Add(5500 * time.Millisecond)
+		w.onAction = func(a machine.Action) {
+			if open, ok := a.(machine.OpenGateway); ok && w.now.Before(w.gatewayWakes) {
+				w.after(4500*time.Millisecond, func() { w.fail(open.ID, &machine.Failure{RetryAfter: hint}) })
+			}
 		}
-	}
-	w.within(time.Minute, func() bool { return strings.Contains(w.lastTold, "seated") })
-	if !w.within(timing.Settle+3*time.Second, func() bool { return w.offered }) {
-		t.Errorf("it has not decided\n%s", strings.Join(w.log, "\n"))
+		w.within(time.Minute, func() bool { return strings.Contains(w.lastTold, "seated") })
+		if !w.within(limit, func() bool { return w.offered }) {
+			t.Errorf("with a hint of %v, it has not decided\n%s", hint, strings.Join(w.log, "\n"))
+		}
 	}
 }

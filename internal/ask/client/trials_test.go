@@ -53,7 +53,11 @@ func TestABusyGatewayAddsOnlyItsStallToAFaultsTime(t *testing.T) {
 	idle := paidAfter(0, 0)
 	for _, from := range []time.Duration{time.Second, 1300 * time.Millisecond} { // the handshake, or the first requests
 		for _, busy := range []time.Duration{time.Second / 2, time.Second, 2 * time.Second, 2500 * time.Millisecond} {
-			if took := paidAfter(from, busy); took > idle+max(busy, time.Second/2) {
+			adds := time.Second / 2
+			if from > time.Second && busy >= 2*time.Second { // The line then goes unwatched until the lifeline delivers.
+				adds = 1700 * time.Millisecond
+			}
+			if took := paidAfter(from, busy); took > idle+adds {
 				t.Errorf("with a gateway that is busy for %v from %v, it took %v, against %v", busy, from, took, idle)
 			}
 		}

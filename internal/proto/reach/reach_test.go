@@ -195,9 +195,13 @@ func TestWish(t *testing.T) {
 }
 
 func TestABlockedAddressCostsAStrictLineNoOtherRelay(t *testing.T) {
-	for _, from := range []Home{{Newcomer: true}, {Way: TLS}} {
+	for _, from := range firstHomes {
 		for blocked := range 2 {
-			if n, _ := wasted(Log{}, from, func(carrier uint8, nth int) (bool, bool) { return carrier == TLS && nth >= blocked, false }); n != blocked {
+			want := blocked
+			if from.Filtered { // Limit 1892: it first tries another look.
+				want = 1
+			}
+			if n, _ := wasted(Log{}, from, func(carrier uint8, nth int) (bool, bool) { return carrier == TLS && nth >= blocked, false }); n != want {
 				t.Errorf("from %+v, %d blocked relays cost %d", from, blocked, n)
 			}
 		}
