@@ -60,6 +60,8 @@ The 96 mistakes of [3341](3341-the-country-again.md) were on UDP and on starved 
 ## What else grew with lateness
 
 - **Slack was carried to the next relay,** and put off its questions. It is now at most half of the time for which the newest relay has been tried, and none in the first second.
+- **Slack spaced out controls and questions** until each gap was a lapse. For a silent relay's first 10 s it now adds 0.5 s at most. With timers 0.3 s late and a gateway that stalls, p90 fell from 9.1 s to 7.6. With a council that is also 2 s slow it gained in some cases and lost in others, by up to 1.4 s.
+- **A new relay behind NAT went 2 s without a control,** which did not count. They now begin a round trip after its receipt, by when a sound one has answered. That second round fell from 8.3 s to 7.2. With the cap on slack, and timers 0.3 s late, it fell from 10.8 to 7.2.
 - **A timer 0.25 s late lost a whole second.** Controls left 1 s apart, and a gap of over 1.25 s is left out whole. While timers are late they now leave twice as often, which costs two requests.
 - **A gateway that kept stalling spoiled one trial after another,** while the lifeline was prompt. After a late control the client now turns from one to the other. Each control is judged by the round trip of its own way.
 
@@ -91,4 +93,5 @@ Two tests demanded that a starved client keep a relay on TCP that really is bloc
 ## What stands in the way
 
 - **A machine that is starved without a break keeps a blocked relay on UDP,** on the lifeline, for up to 5 minutes: bug 3461.
+- **A council that takes 2 s over every answer adds 3.8 s.** Each answer replaces the client's span of the time with one that wide, and the portal's fact must then be so much later. Keeping the tighter span would also change how leases are judged, so it was not tried.
 - **A control that the client reads late proves nothing,** since a lost packet looks the same. So stalls of 0.7 s with hardly a break still cost about as long as they last.

@@ -166,6 +166,14 @@ func (m *Machine) weigh() []machine.Rule {
 	return rules
 }
 
+// requestSlack is the slack between controls, and between questions. A silent relay needs so few that to space them out would only add to their number.
+func (m *Machine) requestSlack() time.Duration {
+	if m.inquiry.evidence.silent() && m.paths.Tried() < 2*timing.Settle {
+		return min(m.step.Line.Slack, controlEvery)
+	}
+	return m.step.Line.Slack
+}
+
 // gathering reports whether controls are worth sending. They pause while a client that has decided waits until it may pay.
 func (m *Machine) gathering() bool {
 	q := m.inquiry

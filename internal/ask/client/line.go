@@ -245,7 +245,7 @@ func (c *controls) ignored() bool {
 // controlAt returns when the next control is due.
 func (m *Machine) controlAt() time.Time {
 	c, q := &m.controls, m.inquiry
-	l, soonest := q.evidence.Line, machine.Latest(c.At(), c.open.sent.Add(m.step.Line.Slack))
+	l, soonest := q.evidence.Line, machine.Latest(c.At(), c.open.sent.Add(m.requestSlack()))
 	sparse := q.evidence.silent() && !q.question.sent.IsZero() && m.unserved.Poorly < timing.DoubtBound
 	switch {
 	case !q.opened:

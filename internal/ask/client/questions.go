@@ -48,7 +48,7 @@ func (m *Machine) askAt() time.Time {
 	case q.verdict.Lacks.gatherable() && m.need().IsZero() && q.evidence.seemsBlocked(): // No successor is on its way.
 		return q.word.At.Add(timing.AskEvery)
 	}
-	return machine.Latest(k.After, k.sent.Add(max(gap, m.step.Line.Slack)))
+	return machine.Latest(k.After, k.sent.Add(max(gap, m.requestSlack())))
 }
 
 // outdated reports whether the held question would bring the fact that is needed much later than a new one.
