@@ -74,7 +74,8 @@ func (p *portal) search(ctx context.Context, key record.Key) {
 		return tunnelserver.Handshake(ctx, p.dialerTo(key, &contact), p.route(&contact))
 	}
 	for began := time.Now(); time.Since(began) < timing.Minute && p.mayBeAtSibling(key); {
-		if siblings.Seek(ctx, liveness.MaxLook, dial) != liveness.Refused || p.unrecordedConsent(key) != nil {
+		end := time.Now().Add(liveness.MaxLook)
+		if siblings.Seek(ctx, func() time.Duration { return time.Until(end) }, dial) != liveness.Refused || p.unrecordedConsent(key) != nil {
 			host.Sleep(ctx, timing.WatchLife) // or its clients could have it dialled without a break
 			return
 		}

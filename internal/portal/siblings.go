@@ -91,18 +91,24 @@ func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
 	if !p.mayDialForSibling(q.Contact.Addr) {
 		return uplink.Seen{}
 	}
-	began := host.Steady()
+	began, wait := host.Steady(), min(q.Wait, liveness.MaxLook)
 	p.observe(liveness.Onlooking{})
 	dial := func(ctx context.Context) error {
 		return tunnelserver.Handshake(ctx, p.dialerTo(q.Relay, &q.Contact), p.route(&q.Contact))
 	}
-	found := siblings.Seek(ctx, q.Wait, dial)
+	left := func() time.Duration { // It makes up for the time that it loses, while the sibling still listens.
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		now := host.Steady()
+		return min(p.liveness.LeftToRun(now, began, wait), wait+liveness.LookSlack*7/8-now.Sub(began))
+	}
+	found := siblings.Seek(ctx, left, dial)
 	if consent := p.unrecordedConsent(q.Relay); consent != nil { // It has come since the last dial.
 		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch testimony := p.liveness.Testify(host.Steady(), began); {
+	switch testimony := p.liveness.Testify(host.Steady(), began, wait); {
 	case found == liveness.Passed:
 		return uplink.Seen{Sighting: uplink.Reached}
 	case found == liveness.Refused: // That is an answer, so it needs no control.

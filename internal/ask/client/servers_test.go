@@ -319,7 +319,7 @@ func (w *world) put(p *portal, q liveness.Question) {
 			case portOpen && sibling.reachesRelays():
 				answer(serverTrip, liveness.Passed)
 			default:
-				answer(serverTrip, sibling.machine.Testify(w.now, q.At))
+				answer(serverTrip, sibling.machine.Testify(w.now, q.At, 0))
 			}
 		})
 	case q.Kind != liveness.Dial && q.Kind != liveness.Probe:

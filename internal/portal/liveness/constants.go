@@ -11,8 +11,6 @@ const (
 	TickEvery    = 50 * time.Millisecond
 	DialTimeout  = 4 * time.Second
 	ProbeTimeout = 12 * time.Second
-	// StarvedSpan is a round's length, so that the clean rounds between a portal's stalls add up.
-	StarvedSpan = maxRound
 	// VerdictLife is how long a report of a verdict may be repeated. After that it must be given again. For the first, see Machine.Stands.
 	VerdictLife = 2 * time.Second
 	// MaxLook bounds the Wait of a Look, whose answer may take LookSlack longer.
@@ -115,6 +113,8 @@ const (
 	// Beyond that the beat is beatsPerDelay times the delay, so that checks do not keep a portal starved.
 	usualDelay    = 50 * time.Millisecond
 	beatsPerDelay = 8
+	// A portal lacks processors while it has lost one part in lackingShare of the last maxRound.
+	lackingShare = 5
 	// maxBacklog bounds how long a portal that was paused takes to work through its clients' handshakes.
 	maxBacklog = 10 * time.Second
 )

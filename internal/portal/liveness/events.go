@@ -16,7 +16,7 @@ type (
 	// Tick must come every TickEvery. One that is late shows the portal to be paused or starved.
 	Tick struct {
 		Lone    bool          // the roster lists no other portal of this operator
-		Starved bool          // by its host's meter, over the last StarvedSpan
+		Lost    time.Duration // since the last, by its host's meter
 		Crowded bool          // since the last, a client has been turned away or kept waiting for lack of a processor
 		Backlog time.Duration // the longest that the traffic of a relay's client has waited for one
 		Worked  time.Duration // the processor time that the portal has used since then

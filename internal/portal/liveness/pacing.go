@@ -17,8 +17,11 @@ type pace struct {
 	paused  time.Time     // and by over maxRound
 	prompt  time.Time     // when it will have made up for that
 	crowded time.Time     // when a Tick last said so
-	lacked  time.Time     // and when one said that the portal was starved
 	usage   usage
+
+	lapses     lapses
+	lostLately time.Duration // in the maxRound before the last Tick
+	lacked     time.Time     // when that was last too much: see lacks
 }
 
 func (m *Machine) noteLoad(t Tick) {
@@ -26,7 +29,10 @@ func (m *Machine) noteLoad(t Tick) {
 	if t.Crowded {
 		m.crowded = m.now
 	}
-	if t.Starved {
+	if t.Lost > 0 {
+		m.lapses.add(m.now.Add(-t.Lost), m.now)
+	}
+	if m.lostLately = m.lapses.since(m.now.Add(-maxRound)); m.lostLately >= maxRound/lackingShare {
 		m.lacked = m.now
 	}
 	if t.Backlog > timing.Beat/2 { // Its clients may have taken that for their relay's fault.
@@ -43,6 +49,9 @@ func (p *pace) noteDelay(now time.Time) {
 	if p.delay = max(p.delay, min(delay-usualDelay, maxLag)); delay > timing.Beat {
 		p.late, p.prompt = now, latest(p.prompt, now.Add(min(delay, maxBacklog)))
 	}
+	if delay > usualDelay {
+		p.lapses.add(now.Add(-delay), now)
+	}
 	if delay > maxRound {
 		p.paused = now
 	}
@@ -50,7 +59,7 @@ func (p *pace) noteDelay(now time.Time) {
 
 func (m *Machine) starved() bool { return m.now.Sub(m.late) <= maxRound }
 
-// lacks reports whether the portal has lately lost so much time that an answer may be waiting unread, or its question unsent.
+// lacks reports whether the portal has lately lost so much time that it may itself be what makes a relay's handshakes fail.
 func (m *Machine) lacks() bool { return !m.lacked.Before(m.ticked) }
 
 // short reports whether the portal has lately had too few processors, for its timers or for its clients.
@@ -60,7 +69,7 @@ func (m *Machine) short() bool {
 
 func (m *Machine) beat() time.Duration { return min(max(timing.Beat, beatsPerDelay*m.delay), slowBeat) }
 
-// ownLag returns how much the portal's delay may add to an exchange.
+// ownLag guesses how much the portal's delay may add to an exchange.
 func (m *Machine) ownLag() time.Duration { return min(beatsPerDelay*m.delay, timing.MaxGap) }
 
 // Delay returns how late the portal has been of late. Whatever else can wait should do so for as long.
@@ -85,7 +94,7 @@ func (m *Machine) mostDraws() int {
 // dialGap returns how long after the last dial of r the next is due.
 func (m *Machine) dialGap(r *relay) time.Duration {
 	switch justSilent := r.fault == Silent && m.now.Sub(r.silence.since) < hurryFor; {
-	case r.needsLastCall(m.now):
+	case m.needsLastCall(r):
 		return 0
 	case m.now.Sub(m.late) < timing.Settle, m.Stalled(): // It may be the handshakes that keep the portal in trouble.
 	case r.dialOwed.IsZero() && r.fault == Serving && m.now.Sub(r.watchBegan) > longWatch:

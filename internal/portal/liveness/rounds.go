@@ -58,10 +58,12 @@ func (m *Machine) Stalled() bool {
 }
 
 // Testify returns what a sibling should be told of a relay that has not answered this portal since an Onlooking event.
-func (m *Machine) Testify(now, since time.Time) Outcome {
-	m.noteDelay(now)
+// The portal must have run for as long as the sibling asked it to wait.
+func (m *Machine) Testify(now, since time.Time, wait time.Duration) Outcome {
 	switch {
-	case m.tested.Before(since.Add(-m.councilTrip)) || now.Before(latest(m.recovered, m.credible)) || m.paused.After(since) || m.lacked.After(since):
+	case m.LeftToRun(now, since, wait) > 0, m.paused.After(since):
+		return Unsure
+	case m.tested.Before(since.Add(-m.councilTrip)), now.Before(latest(m.recovered, m.credible)):
 		return Unsure
 	case m.health == sound:
 		return Failed

@@ -96,8 +96,8 @@ type sim struct {
 	ingressShut bool
 	easy        bool // clients say when they need a fact, and do not ask for every beat
 	crowded     bool
-	starved     bool    // by its meter
-	cores       float64 // that the portal gets; 2 if zero
+	lost        time.Duration // in each tick, by its meter
+	cores       float64       // that the portal gets; 2 if zero
 	log         func(liveness.Action)
 
 	relays, council []*host
@@ -319,7 +319,7 @@ func (w *sim) leave(r *host) func() {
 
 func (w *sim) tick() {
 	w.at(w.now+step+w.swamp()/8, w.tick)
-	w.step(liveness.Tick{Lone: w.sibling == nil, Crowded: w.crowded, Starved: w.starved, Worked: time.Duration(cmp.Or(w.cores, 2) * float64(step))})
+	w.step(liveness.Tick{Lone: w.sibling == nil, Crowded: w.crowded, Lost: w.lost, Worked: time.Duration(cmp.Or(w.cores, 2) * float64(step))})
 }
 
 // list tells the Machine, when that is due, that the council counts on it for the ith relay.

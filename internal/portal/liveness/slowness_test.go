@@ -164,7 +164,7 @@ func TestASlowStandbyIsNoWitness(t *testing.T) {
 			b.step(liveness.Onlooking{})
 			b.wait(s)
 		}
-		if got := b.machine.Testify(zero.Add(b.now), zero.Add(b.now-liveness.MaxLook)); got != want {
+		if got := b.machine.Testify(zero.Add(b.now), zero.Add(b.now-liveness.MaxLook), liveness.MaxLook); got != want {
 			t.Errorf("with a round trip of %v it says %v, not %v", rtt, got, want)
 		}
 	}
@@ -292,7 +292,7 @@ func TestAClaimToBeStarvedEndsAtTheBound(t *testing.T) {
 func TestAStarvedPortalTakesNoSilenceForEvidence(t *testing.T) {
 	b := newBench(t, 8, standby)
 	b.sibling = func(*host) liveness.Outcome { return liveness.Unchecked }
-	b.starved = true
+	b.lost = step
 	b.relays[0].dies = b.now
 	b.stop(b.relays[1])
 	b.loses(b.relays[1], liveness.Gone, 0, timing.Settle) // A refusal is an answer.
@@ -300,10 +300,10 @@ func TestAStarvedPortalTakesNoSilenceForEvidence(t *testing.T) {
 		t.Error("it judged a relay by silence alone")
 	}
 	b.step(liveness.Onlooking{})
-	if b.wait(s); b.machine.Testify(zero.Add(b.now), zero.Add(b.now-s)) != liveness.Unsure {
+	if b.wait(s); b.machine.Testify(zero.Add(b.now), zero.Add(b.now-s), s) != liveness.Unsure {
 		t.Error("it testifies to a sibling")
 	}
-	b.starved = false
+	b.lost = 0
 	b.loses(b.relays[0], liveness.Gone, 0, 3*s)
 }
 

@@ -88,8 +88,8 @@ func (m *Machine) wouldBeBack(r *relay) bool {
 		return false
 	}
 	free := latest(r.silentSince(), latest(m.recovered, m.paused)) // The portal's own trouble may have kept it away.
-	prompt := r.prompt && m.now.Sub(free) >= timing.CloseFailover+lagTrips*r.lag+m.ownLag()
-	return prompt || m.now.Sub(r.silentSince()) >= slowReturn
+	prompt := r.prompt && m.wouldHaveRead(free, timing.CloseFailover+lagTrips*r.lag)
+	return prompt || m.hasRun(r.silentSince(), slowReturn) || m.now.Sub(r.silentSince()) >= failover
 }
 
 // silentSince returns the first moment at which r is known to have been silent.
@@ -220,7 +220,10 @@ func (m *Machine) clearlyDead(r *relay) bool {
 	if s.rounds < needed || m.now.Sub(s.counted) < lagTrips*r.lag || m.health == sound && m.now.Before(m.recovered) {
 		return false
 	}
-	if r.attachedAt.IsZero() && m.now.Sub(s.since) < comeBack || m.mayStandStill(r) || m.lacks() && !m.refuses(r) {
+	if r.attachedAt.IsZero() && !m.hasRun(s.since, comeBack) || m.mayStandStill(r) {
+		return false
+	}
+	if !m.refuses(r) && !m.hasRun(r.silentSince(), minRounds*timing.Beat) { // The least that those rounds take at a portal that keeps up.
 		return false
 	}
 	if m.lone {

@@ -269,7 +269,7 @@ func TestAPortalThatCannotTellSaysSo(t *testing.T) {
 	testimony := func() liveness.Outcome {
 		b.step(liveness.Onlooking{})
 		b.wait(s)
-		return b.machine.Testify(zero.Add(b.now), zero.Add(b.now-s))
+		return b.machine.Testify(zero.Add(b.now), zero.Add(b.now-s), s)
 	}
 	for range 30 {
 		if testimony() != liveness.Unsure {

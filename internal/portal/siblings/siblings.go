@@ -131,10 +131,16 @@ func Look(ctx context.Context, onlookers []Sibling, network record.Hash, q *upli
 	return found
 }
 
-// Seek is an onlooker's side of Look. It calls dial a few times, and returns Passed, Refused or Failed.
-func Seek(ctx context.Context, wait time.Duration, dial func(context.Context) error) liveness.Outcome {
-	ctx, cancel := context.WithTimeout(ctx, min(wait, liveness.MaxLook))
+// Seek is an onlooker's side of Look. It calls dial a few times, and returns Passed, Refused, or Failed once no time is left.
+func Seek(ctx context.Context, left func() time.Duration, dial func(context.Context) error) liveness.Outcome {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		defer cancel()
+		for d := left(); d > 0 && host.Sleep(ctx, d); {
+			d = left()
+		}
+	}()
 	var reached atomic.Bool
 	var refusals atomic.Int32
 	var dialling sync.WaitGroup
