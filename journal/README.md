@@ -386,6 +386,7 @@ Read these first.
 - [2872](2872-a-wave-at-the-doors.md) A wave at the lifelines' and gateways' doors, and why our HTTP/2 server stays.
 - [3281](3281-what-is-left-of-a-phones-cost.md) What is left of a phone's cost, and a gateway's and a lifeline's on quiet cores.
 - [5121](5121-what-the-fixes-cost-in-a-wave.md) What revision 5's fixes cost in a wave, and a fault that only the timing found.
+- [5280](5280-the-time-that-a-portal-could-not-watch.md) A late portal makes up only for the time that it could not watch, and finds a death in 6 to 7 s and not 32 to 41.
 
 ## The whole country
 

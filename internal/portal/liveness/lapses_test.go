@@ -21,7 +21,7 @@ func (w *sim) hiccup(runs time.Duration) {
 	}
 }
 
-// Bug 5280.
+// Journal 5280.
 func TestAPortalThatIsOftenLateFindsADieOffPromptly(t *testing.T) {
 	for _, c := range []struct{ runs, median, most time.Duration }{{4 * s, 6 * s, 8 * s}, {s, 7 * s, 9 * s}, {400 * ms, 8 * s, 11 * s}} {
 		var took []time.Duration
