@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -33,8 +32,6 @@ type blindWave struct {
 	late          int           // people who open the app over 25 s, half a minute later
 
 	untried bool // seating keeps no trials
-	// longer is added to each round, by the relay's carrier. If it is set, half of the relays are on each of two, and movers avoid those that they leave.
-	longer map[Carrier]time.Duration
 }
 
 // An outcome is what became of one group of people.
@@ -72,7 +69,6 @@ type asker struct {
 	who   Key
 	began int // in this block
 	moves int
-	avoid []Carrier
 	group *outcome
 }
 
@@ -88,13 +84,9 @@ func (w *blindRun) upTo(d time.Duration) time.Duration {
 // try has someone dial their home's relay.
 func (w *blindRun) try(a *asker, heldUp time.Duration) {
 	home := w.homeOf(a.who)
-	r, ok := w.relayOf(home)
-	if ok && !w.blocked[r.Key] {
+	if r, ok := w.relayOf(home); ok && !w.blocked[r.Key] {
 		w.end(a, (time.Duration(w.block-a.began)*blockEvery + toFirstByte).Seconds())
 		return
-	}
-	if w.longer != nil {
-		a.avoid, heldUp = append([]Carrier{r.Carrier}, without(a.avoid, r.Carrier)...), heldUp+w.longer[r.Carrier]
 	}
 	w.after(toAsk-blockEvery, func() {
 		w.after(fullRound-toAsk-blockEvery+heldUp+w.upTo(unevenness), func() { w.move(a) })
@@ -112,7 +104,7 @@ func (w *blindRun) move(a *asker) {
 }
 
 func (w *blindRun) offer(a *asker, voucher Key) {
-	home, hint := w.Redeem(Redemption{Identity: voucher, From: a.who, Avoid: a.avoid})
+	home, hint := w.Redeem(Redemption{Identity: voucher, From: a.who})
 	if home == 0 {
 		w.after(hint-blockEvery, func() { w.offer(a, voucher) })
 		return
@@ -138,11 +130,7 @@ func (b blindWave) over(t testing.TB, seeds int) (online, late *outcome) {
 }
 
 func (b blindWave) play(t testing.TB, seed uint64, online, late *outcome) {
-	carrier := func(int) Carrier { return 0 }
-	if b.longer != nil {
-		carrier = evenly
-	}
-	w := &blindRun{blindWave: b, network: foundOn(t, b.relays, 50*b.relays, carrier), random: rand.New(rand.NewPCG(seed, 1)), blocked: map[Key]bool{}, due: map[int][]func(){}}
+	w := &blindRun{blindWave: b, network: found(t, b.relays, 50*b.relays), random: rand.New(rand.NewPCG(seed, 1)), blocked: map[Key]bool{}, due: map[int][]func(){}}
 	w.blocks, w.run = int(seed)<<20, key('w', int(seed))
 	w.pass(time.Minute)
 	dead := map[Key]bool{}
@@ -220,14 +208,5 @@ func TestASurgeTakesTwoRoundsAtMost(t *testing.T) {
 	online, late := surge.over(t, 2)
 	if online.percentile(99) > surge.longest(fullRound, fullRound) || online.share(3)+late.share(3) > 0.001 {
 		t.Error("over one in a hundred waits too long, or one in a thousand needs a third voucher")
-	}
-}
-
-// Movers change carriers, so those who leave a blocked relay on TCP find the trials over UDP unfinished.
-func TestATrialOverUDPIsGivenLonger(t *testing.T) {
-	b := quarterBlocked
-	b.late, b.longer = 0, map[Carrier]time.Duration{reach.TCP: trialOverTCP - fullRound, reach.UDP: trialOverUDP - fullRound}
-	if online, _ := b.over(t, tier.Pick(20, 100)); online.share(3) > 0.006 {
-		t.Error("too many need a third voucher")
 	}
 }

@@ -1,7 +1,6 @@
 package seating
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -15,11 +14,7 @@ import (
 // has tried, and has not left. Its home may have been closed meanwhile. No relay is revealed that the crowd had not been shown.
 
 const (
-	// The quickest of those who are sent to a blocked relay need about this long to leave it. Over UDP their last dial is waited for longer.
-	// Either must follow the client's times to within a few tenths of a second: see journal 5281.
-	trialOverTCP = timing.Settle + 1400*time.Millisecond
-	trialOverUDP = timing.Settle + 2200*time.Millisecond
-	// trialTakes was both, before Revision5Rules. The search begins among the trials that have lasted so long.
+	// trialTakes is about how long those who are sent to a blocked relay need to leave it.
 	trialTakes = timing.Settle + time.Second
 	// trialCounts is how long a trial says anything of the relay.
 	trialCounts = 30 * time.Second
@@ -68,7 +63,7 @@ func (s *State) failedTrial(h *home) bool {
 func (s *State) triedHome(lane int, from *home, w wish) *home {
 	trials := s.lanes[lane].trials
 	stood := sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, trialTakes) })
-	if stood == 0 { // The first to leave may be quicker than that. Such a home, like any unfinished one, is still no worse than a new one.
+	if stood == 0 { // The first to leave may be quicker than that. Such a home is still no worse than a new one.
 		stood = sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, timing.Settle) })
 	}
 	if stood == 0 || !s.failedTrial(from) {
@@ -76,29 +71,16 @@ func (s *State) triedHome(lane int, from *home, w wish) *home {
 	}
 	size, t, first := s.VouchersPerHome(lane), s.fitterFor(w), s.draw((stood+1)/2)
 	most := 2 * (size + min(size, t.fair)) // as many again as the crowd could put there
-	var unfinished *home
 	for i := range min(stood, triedSearch) {
-		trial := trials[(first+i)%stood]
-		h := s.homes.get(trial.home)
+		h := s.homes.get(trials[(first+i)%stood].home)
 		if h == nil || h.lane != lane || h.term > 1 || h.restored || !h.served() {
 			continue
 		}
-		if h.joined >= most || t.fit(h, size) >= avoided {
-			continue
-		}
-		if s.rules < Revision5Rules || !s.within(trial.began, trialOf(h.last())) {
+		if h.joined < most && t.fit(h, size) < avoided {
 			return h
 		}
-		unfinished = cmp.Or(unfinished, h)
 	}
-	return unfinished
-}
-
-func trialOf(r *relay) time.Duration {
-	if overUDP.has(r) {
-		return trialOverUDP
-	}
-	return trialOverTCP
+	return nil
 }
 
 // endTrials forgets those that no longer count.
