@@ -6,8 +6,8 @@ import (
 	"example.com/hopscotch/internal/proto/ladder"
 )
 
-// A crowd needs more homes than are open, and a new home's relay takes up to a second to register. So homes are prepared during the
-// 5 s that the crowd gives a fault to pass. Nobody can join one, and its relay still counts as in the reserve. It takes the place
+// Only Revision4Rules prepare homes, so this file is for replaying their blocks. It gained nothing: see journal 5281.
+// A prepared home's relay registers while a crowd gives a fault its 5 s. Nobody can join one, and its relay still counts as in the reserve. It takes the place
 // of a home that is about to be opened, at the same price, and only from the operator that was drawn for that. So no rule changes.
 
 const (
@@ -27,7 +27,7 @@ func (s *State) HomesFor(movers int) int {
 
 // Prepare has up to so many more relays register, for homes that a crowd is about to need.
 func (s *State) Prepare(homes int) {
-	if s.rules < Revision4Rules {
+	if s.rules != Revision4Rules {
 		return
 	}
 	defer s.SetStrained(s.strained)

@@ -30,7 +30,7 @@ func crowded(n *network, movers int) (sizes []int, waited int) {
 
 func TestACrowdFindsItsHomesPreparedAndIsShownNoMore(t *testing.T) {
 	const movers = 3000
-	plain, ready := found(t, 2000, 100_000), found(t, 2000, 100_000)
+	plain, ready := foundUnder4(t, 2000, 100_000), foundUnder4(t, 2000, 100_000)
 	plain.pass(time.Minute)
 	ready.pass(time.Minute)
 	before, offered := ready.Counts(), ready.Offered(ladder.Movers)
@@ -53,7 +53,7 @@ func TestACrowdFindsItsHomesPreparedAndIsShownNoMore(t *testing.T) {
 }
 
 func TestPreparedHomesAreBoundedAndLeaveNoTrace(t *testing.T) {
-	n := found(t, 2000, 100_000)
+	n := foundUnder4(t, 2000, 100_000)
 	n.pass(time.Minute)
 	before := n.Counts()
 	n.Prepare(1 << 30)
@@ -72,7 +72,7 @@ func TestPreparedHomesAreBoundedAndLeaveNoTrace(t *testing.T) {
 }
 
 func TestAPreparedRelayIsStillThereToSucceedAnother(t *testing.T) {
-	n := found(t, 24, 500)
+	n := foundUnder4(t, 24, 500)
 	n.pass(time.Minute)
 	for range 20 {
 		n.Prepare(preparedPerWidth)
@@ -91,7 +91,7 @@ func TestAPreparedRelayIsStillThereToSucceedAnother(t *testing.T) {
 }
 
 func TestNobodyJoinsAPreparedHomeAsALastResort(t *testing.T) {
-	n := found(t, 24, 500)
+	n := foundUnder4(t, 24, 500)
 	n.pass(time.Minute)
 	n.Prepare(preparedPerWidth)
 	if h := n.lastResort(ladder.Movers, n.wishOf(nil, nil)); h == nil || h.prepared {
@@ -101,7 +101,7 @@ func TestNobodyJoinsAPreparedHomeAsALastResort(t *testing.T) {
 
 // A hostile operator's relays may be the only ones prepared, if the others have been used or knocked out.
 func TestPreparingGivesNoOperatorMoreHomes(t *testing.T) {
-	n, hostile := found(t, 2000, 100_000), key('o', 1)
+	n, hostile := foundUnder4(t, 2000, 100_000), key('o', 1)
 	for i := range 500 {
 		r := testRelay(10_000 + i)
 		r.Operator = hostile
@@ -127,7 +127,7 @@ func TestPreparingGivesNoOperatorMoreHomes(t *testing.T) {
 }
 
 func TestARestoreTakesAPreparedHomeToHaveBeenOpened(t *testing.T) {
-	n := found(t, 2000, 100_000)
+	n := foundUnder4(t, 2000, 100_000)
 	n.pass(time.Minute)
 	n.Prepare(2)
 	used := n.prepared[0]
@@ -137,4 +137,11 @@ func TestARestoreTakesAPreparedHomeToHaveBeenOpened(t *testing.T) {
 		t.Error("its relay may be given to another home")
 	}
 	n.from(n.Snapshot())
+}
+
+// foundUnder4 is found, under the only rules that prepare homes.
+func foundUnder4(t *testing.T, relays, identities int) *network {
+	n := found(t, relays, identities)
+	n.rules = Revision4Rules
+	return n
 }

@@ -219,6 +219,7 @@ func TestStrainingPortalsInTurnDoesNotGatherOpenHomesAtAnother(t *testing.T) {
 
 func TestOneStrainAsHomesArePreparedAndAnotherAsTheyOpenDoNotMultiply(t *testing.T) {
 	n, portals := spreadOver(t, 3)
+	n.rules = Revision4Rules
 	n.SetStrained(map[Key]bool{portals[1]: true})
 	n.Prepare(1 << 30)
 	n.SetStrained(map[Key]bool{portals[2]: true})

@@ -23,7 +23,6 @@ import (
 	"example.com/hopscotch/internal/proto/message/ticket"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/server/puzzlecheck"
 )
@@ -58,7 +57,6 @@ type Desk struct {
 	wanted       member.Outbox[seating.HomeID]
 	urgent       chan struct{}
 	waits        waits
-	cutOff       fadingCount
 	counts       counters
 }
 
@@ -85,24 +83,9 @@ func (d *Desk) Run(ctx context.Context) {
 	d.keepMovers(ctx)
 }
 
-// Report adds the homes that clients have found to need a relay, and news of a crowd that may be about to move. One goroutine calls it.
+// Report adds the homes that clients have found to need a relay. One goroutine calls it.
 func (d *Desk) Report(s *state.State, report *state.MemberReport) {
 	report.Wanted = slices.DeleteFunc(d.wanted.Take(state.MaxWanted), func(home seating.HomeID) bool { return !s.Seating().NeedsRefill(home) })
-	report.CutOff = s.CutOffNews(report.Member, d.cutOff.read())
-}
-
-// A fadingCount keeps each person for one or two of the waits before a move.
-type fadingCount struct {
-	people atomic.Int64
-	older  int64 // those who were counted by the time that it last faded
-	faded  time.Time
-}
-
-func (c *fadingCount) read() int {
-	if time.Since(c.faded) >= timing.Settle {
-		c.faded, c.older = time.Now(), c.people.Add(-c.older)
-	}
-	return int(c.people.Load())
 }
 
 // Urgent signals that a client is waiting for the member's next report.

@@ -189,7 +189,6 @@ func (s *sitting) tell(w *asker, v *sight, left bool) {
 	}
 	if ask.IsCutOff(q, &whole, s.now) && s.cutOffLately.First(q.Identity, 10*time.Minute) {
 		s.counts.cutOff[reach.Named(uint8(v.carrier))].Inc()
-		s.cutOff.people.Add(1)
 	}
 	s.send(&w.Request.to, v.answers[key])
 }

@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/seating"
 )
 
-// People ask about a blocked relay some seconds before they may pay to leave it. Members report how many have, so that their homes
-// can be prepared meanwhile. Questions are free, so the count decides nothing else: see seating.State.Prepare.
+// Members of revision 4 reported how many people had asked about a blocked relay, so that homes could be prepared for them.
+// None does now, and this file is for replaying their blocks: see seating.State.Prepare.
 
 // countLife is how long after a member's last report its count stands. One that runs reports more often.
 const countLife = 15 * time.Second
@@ -19,23 +18,6 @@ const countLife = 15 * time.Second
 type People uint32
 
 func (p *People) Code(c *wire.Codec) { c.U32((*uint32)(p)) }
-
-// CutOffNews returns what a member that counts so many people should report as MemberReport.CutOff.
-// That is nil unless the count has risen by an eighth or fallen by a quarter, so a wave costs few reports, and calm none.
-func (s *State) CutOffNews(id uint16, people int) *People {
-	m := s.members[id]
-	if m == nil || !s.Follows(seating.Revision4Rules) {
-		return nil
-	}
-	people, said := min(people, math.MaxInt32), int(m.CutOff)
-	if s.seating.HomesFor(people) == 0 {
-		people = 0
-	}
-	if people <= said+said/8 && people >= said-said/4 {
-		return nil
-	}
-	return new(People(people))
-}
 
 // cutOff returns the highest count that some honest member has reached.
 func (s *State) cutOff() int {

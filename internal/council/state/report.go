@@ -38,8 +38,7 @@ type MemberReport struct {
 	Approve *record.Roster    // what its operator wants as the next roster
 	Ratify  *record.Signature // on the next roster, once that is approved
 
-	// These may be set only once the state is Upgraded.
-	CutOff *People // how many people have lately asked about a relay that serves, if that has changed: see crowd.go
+	CutOff *People // only from a member of revision 4: see crowd.go
 
 	Signature record.Signature
 }

@@ -71,9 +71,6 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 				tried.add(e)
 			}
 			tried["a short move that buys a home"] = tried["a short move that buys a home"] || slices.ContainsFunc(effects.Moves, func(o MoveOutcome) bool { return o.Home != 0 })
-			for r := range w.seating.Relays() {
-				tried["a prepared home"] = tried["a prepared home"] || r.State == seating.InReserve && r.Homes > 0
-			}
 			if uint64(w.Epoch()) < w.seating.Settings().Spent { // so nobody may have been forgotten
 				if err := w.checkHomes(block, effects, homes, bought); err != nil {
 					fail(err)

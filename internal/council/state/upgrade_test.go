@@ -136,6 +136,9 @@ func TestBlocksOfRevision4AreReplayedAlike(t *testing.T) {
 			w.tellOfAWave(block, i)
 			_, digest := w.Apply(hash, encoded(append(block, w.armAndMove()...)))
 			sum = record.Sum("trace", sum[:], digest, w.seating.Snapshot())
+			if i%10 == 0 { // Only these rules prepare homes, so no other walk saves one.
+				w.State = must(Load(w.network, w.saved()))
+			}
 		}
 		if !strings.HasPrefix(sum.String(), want) || w.seating.Rules() != seating.MendedRules+1 {
 			t.Errorf("walk %d: the trace is %s", seed, sum)
