@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
@@ -18,6 +19,7 @@ const (
 	blockEvery  = 200 * time.Millisecond
 	fullRound   = 6 * time.Second        // from a relay's first silence until the ledger has the move
 	toAsk       = 600 * time.Millisecond // from that silence until the council is asked
+	toDoubt     = 2 * time.Second        // and until the ledger could know that
 	toFirstByte = 700 * time.Millisecond // from the block that gives a relay
 	unevenness  = 600 * time.Millisecond // is added to each round, at most
 )
@@ -32,6 +34,10 @@ type blindWave struct {
 	late          int           // people who open the app over 25 s, half a minute later
 
 	untried bool // seating keeps no trials
+	// longer is added to each round, by the relay's carrier. If it is set, half of the relays are on each of two, and movers avoid those that they leave.
+	longer map[Carrier]time.Duration
+	// clockStep is how seldom members report the time, by which the ledger's moves.
+	clockStep time.Duration
 }
 
 // An outcome is what became of one group of people.
@@ -61,6 +67,7 @@ type blindRun struct {
 	run     Key
 	random  *rand.Rand
 	blocked map[Key]bool
+	cutOff  map[HomeID]int
 	due     map[int][]func() // by block
 	block   int
 }
@@ -69,6 +76,7 @@ type asker struct {
 	who   Key
 	began int // in this block
 	moves int
+	avoid []Carrier
 	group *outcome
 }
 
@@ -84,9 +92,18 @@ func (w *blindRun) upTo(d time.Duration) time.Duration {
 // try has someone dial their home's relay.
 func (w *blindRun) try(a *asker, heldUp time.Duration) {
 	home := w.homeOf(a.who)
-	if r, ok := w.relayOf(home); ok && !w.blocked[r.Key] {
+	r, ok := w.relayOf(home)
+	if ok && !w.blocked[r.Key] {
 		w.end(a, (time.Duration(w.block-a.began)*blockEvery + toFirstByte).Seconds())
 		return
+	}
+	w.after(toDoubt, func() {
+		if w.cutOff[home]++; w.cutOff[home] >= w.ToDoubt(home) {
+			w.Doubt(home, 1, 1)
+		}
+	})
+	if w.longer != nil {
+		a.avoid, heldUp = append([]Carrier{r.Carrier}, without(a.avoid, r.Carrier)...), heldUp+w.longer[r.Carrier]
 	}
 	w.after(toAsk-blockEvery, func() {
 		w.after(fullRound-toAsk-blockEvery+heldUp+w.upTo(unevenness), func() { w.move(a) })
@@ -104,7 +121,7 @@ func (w *blindRun) move(a *asker) {
 }
 
 func (w *blindRun) offer(a *asker, voucher Key) {
-	home, hint := w.Redeem(Redemption{Identity: voucher, From: a.who})
+	home, hint := w.Redeem(Redemption{Identity: voucher, From: a.who, Avoid: a.avoid})
 	if home == 0 {
 		w.after(hint-blockEvery, func() { w.offer(a, voucher) })
 		return
@@ -130,7 +147,11 @@ func (b blindWave) over(t testing.TB, seeds int) (online, late *outcome) {
 }
 
 func (b blindWave) play(t testing.TB, seed uint64, online, late *outcome) {
-	w := &blindRun{blindWave: b, network: found(t, b.relays, 50*b.relays), random: rand.New(rand.NewPCG(seed, 1)), blocked: map[Key]bool{}, due: map[int][]func(){}}
+	carrier := func(int) Carrier { return 0 }
+	if b.longer != nil {
+		carrier = evenly
+	}
+	w := &blindRun{blindWave: b, network: foundOn(t, b.relays, 50*b.relays, carrier), random: rand.New(rand.NewPCG(seed, 1)), blocked: map[Key]bool{}, cutOff: map[HomeID]int{}, due: map[int][]func(){}}
 	w.blocks, w.run = int(seed)<<20, key('w', int(seed))
 	w.pass(time.Minute)
 	dead := map[Key]bool{}
@@ -164,7 +185,9 @@ func (b blindWave) play(t testing.TB, seed uint64, online, late *outcome) {
 	}
 	for len(w.due) > 0 {
 		w.block++
-		w.pass(blockEvery)
+		if step := cmp.Or(b.clockStep, blockEvery); (w.block+int(seed))%int(step/blockEvery) == 0 {
+			w.pass(step)
+		}
 		if b.untried {
 			w.lanes[ladder.Movers].trials = nil
 		}
@@ -208,5 +231,17 @@ func TestASurgeTakesTwoRoundsAtMost(t *testing.T) {
 	online, late := surge.over(t, 2)
 	if online.percentile(99) > surge.longest(fullRound, fullRound) || online.share(3)+late.share(3) > 0.001 {
 		t.Error("over one in a hundred waits too long, or one in a thousand needs a third voucher")
+	}
+}
+
+// Movers change carriers, and a round is longer on one of them. So those who leave first find the other's trials unfinished.
+func TestHardlyAnyoneNeedsAThirdVoucherHoweverLongRoundsTake(t *testing.T) {
+	const ms = time.Millisecond
+	for _, longer := range [][2]time.Duration{{0, 400 * ms}, {400 * ms, 1200 * ms}, {1000 * ms, 1800 * ms}} {
+		b := quarterBlocked
+		b.late, b.longer, b.clockStep = 0, map[Carrier]time.Duration{reach.TCP: longer[0], reach.UDP: longer[1]}, 4*time.Second
+		if online, _ := b.over(t, tier.Pick(5, 100)); online.share(3) > 0.005 {
+			t.Error("too many need a third voucher")
+		}
 	}
 }

@@ -204,7 +204,9 @@ func (c coder) lanes(lanes []lane) {
 		if c.s.rules >= Revision4Rules {
 			wire.ListOf(c.Codec, &lanes[i].trials, triedPerWidth*c.s.set.Width, func(t *trial) {
 				c.U64((*uint64)(&t.home))
-				c.long(&t.began)
+				if c.long(&t.began); c.s.rules >= Revision5Rules {
+					wire.ListOf(c.Codec, &t.doubters, maxDoubters, c.U16)
+				}
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -12,9 +13,12 @@ import (
 // A censor that blocks by address range hits the reserve too, so some of a crowd are sent to relays that are blocked
 // already. They have one spare voucher left. So they are not sent to another new relay, but to one that the same crowd
 // has tried, and has not left. Its home may have been closed meanwhile. No relay is revealed that the crowd had not been shown.
+//
+// A crowd's trials all end at about the same time, and the ledger's clock moves in steps of seconds. So a trial's age cannot tell whether
+// its people are about to leave. But they have been asking the members about their relay for 5 s by then, and that ends the trial.
 
 const (
-	// trialTakes is about how long those who are sent to a blocked relay need to leave it.
+	// trialTakes is how long one had to last before Revision5Rules.
 	trialTakes = timing.Settle + time.Second
 	// trialCounts is how long a trial says anything of the relay.
 	trialCounts = 30 * time.Second
@@ -22,12 +26,16 @@ const (
 	triedPerWidth = 16
 	// triedSearch bounds the search among them.
 	triedSearch = 32
+	// maxDoubters is more than any council needs.
+	maxDoubters = 16
 )
 
 // A trial began when an open home's relay became thronged.
 type trial struct {
 	home  HomeID
 	began int64
+	// doubters are the members that have found its people to be cut off, while those are too few to end it.
+	doubters []uint16
 }
 
 // noteSent records that a voucher of a lane has been placed in h.
@@ -41,8 +49,49 @@ func (s *State) noteSent(lane int, h *home) {
 	s.note(r.sent[:])
 	cheap := rungOfLane(lane) < ladder.FirstCostly // The costly rungs are for small homes.
 	if !was && s.thronged(r) && h.open && cheap && len(g.trials) < triedPerWidth*s.width(lane) {
-		g.trials = append(g.trials, trial{h.id, s.now})
+		g.trials = append(g.trials, trial{home: h.id, began: s.now})
 	}
+}
+
+// trialOf returns the list that has a home's trial, and its place there, or -1.
+func (s *State) trialOf(h *home) (*[]trial, int) {
+	if h == nil || !h.served() || !s.within(h.last().sent[throng-1], trialCounts) || s.rules < Revision5Rules {
+		return nil, -1
+	}
+	trials := &s.lanes[h.lane].trials
+	return trials, slices.IndexFunc(*trials, func(t trial) bool { return t.home == h.id })
+}
+
+// ToDoubt returns how many of a home's people must be cut off for a member to call Doubt, or 0 if it is not on trial.
+// That is half, since a few of any crowd are slow, and questions cost a Sybil nothing.
+func (s *State) ToDoubt(id HomeID) int {
+	h := s.homes.get(id)
+	if _, i := s.trialOf(h); i < 0 {
+		return 0
+	}
+	return max(throng, h.users/2)
+}
+
+// Doubt takes a member's word that a home's people are cut off. Once enough members have given it, the home is on trial no more.
+// Nothing else follows, so a mistake only leaves one home fewer to choose from.
+func (s *State) Doubt(id HomeID, member uint16, enough int) {
+	trials, i := s.trialOf(s.homes.get(id))
+	if i < 0 || slices.Contains((*trials)[i].doubters, member) {
+		return
+	}
+	t := &(*trials)[i]
+	if t.doubters = append(t.doubters, member); len(t.doubters) >= min(enough, maxDoubters) {
+		*trials = slices.DeleteFunc(*trials, func(t trial) bool { return t.home == id })
+	}
+}
+
+// stood returns how many of a lane's trials, from the oldest, may take someone.
+func (s *State) stood(trials []trial) int {
+	if s.rules >= Revision5Rules {
+		return len(trials)
+	}
+	stood := sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, trialTakes) })
+	return cmp.Or(stood, sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, timing.Settle) }))
 }
 
 // failedTrial reports whether h's people have just been given its relay, and one has left it since.
@@ -62,10 +111,7 @@ func (s *State) failedTrial(h *home) bool {
 // The oldest trials say most, so the search begins among those.
 func (s *State) triedHome(lane int, from *home, w wish) *home {
 	trials := s.lanes[lane].trials
-	stood := sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, trialTakes) })
-	if stood == 0 { // The first to leave may be quicker than that. Such a home is still no worse than a new one.
-		stood = sort.Search(len(trials), func(i int) bool { return s.within(trials[i].began, timing.Settle) })
-	}
+	stood := s.stood(trials)
 	if stood == 0 || !s.failedTrial(from) {
 		return nil
 	}

@@ -19,20 +19,29 @@ func thronged(n *network, movers int) map[HomeID][]Key {
 	return people
 }
 
+func under4(n *network, _ HomeID, _ []Key) { n.rules = Revision4Rules }
+
 func TestWhoeverLeavesANewRelayJoinsOneThatHasStoodItsTrial(t *testing.T) {
 	for name, c := range map[string]struct {
 		after time.Duration
 		spoil func(*network, HomeID, []Key)
 		joins bool
 	}{
-		"nobody has left":            {trialTakes, nil, true},
-		"it has only just begun":     {timing.Settle - time.Millisecond, nil, false},
-		"none has stood any longer":  {timing.Settle, nil, true},
-		"it was long ago":            {trialCounts, nil, false},
-		"somebody has left":          {trialTakes, func(n *network, _ HomeID, in []Key) { n.leave(in[0], BlameRelay) }, false},
-		"the home has a successor":   {trialTakes, func(n *network, id HomeID, _ []Key) { n.kill(id) }, false},
-		"the council was restored":   {trialTakes, func(n *network, id HomeID, _ []Key) { n.homes.get(id).restored = true }, false},
-		"its volunteer's cap is met": {trialTakes, func(n *network, id HomeID, in []Key) { n.homes.get(id).last().MaxUsers = len(in) }, false},
+		"nobody has left":          {trialTakes, nil, true},
+		"the clock has not moved":  {0, nil, true},
+		"too few members doubt it": {trialTakes, func(n *network, id HomeID, _ []Key) { n.Doubt(id, 1, 2); n.Doubt(id, 1, 2) }, true},
+		"enough of them do": {trialTakes, func(n *network, id HomeID, _ []Key) {
+			n.Doubt(id, 1, 2)
+			n.State = n.from(n.Snapshot()).State
+			n.Doubt(id, 2, 2)
+		}, false},
+		"revision 4: it has only just begun":    {timing.Settle - time.Millisecond, under4, false},
+		"revision 4: none has stood any longer": {timing.Settle, under4, true},
+		"it was long ago":                       {trialCounts, nil, false},
+		"somebody has left":                     {trialTakes, func(n *network, _ HomeID, in []Key) { n.leave(in[0], BlameRelay) }, false},
+		"the home has a successor":              {trialTakes, func(n *network, id HomeID, _ []Key) { n.kill(id) }, false},
+		"the council was restored":              {trialTakes, func(n *network, id HomeID, _ []Key) { n.homes.get(id).restored = true }, false},
+		"its volunteer's cap is met":            {trialTakes, func(n *network, id HomeID, in []Key) { n.homes.get(id).last().MaxUsers = len(in) }, false},
 	} {
 		n := found(t, 150, 5000) // One home is open at a time.
 		people := thronged(n, 200)

@@ -57,6 +57,7 @@ type Desk struct {
 	wanted       member.Outbox[seating.HomeID]
 	urgent       chan struct{}
 	waits        waits
+	doubts       doubts
 	counts       counters
 }
 
@@ -85,7 +86,11 @@ func (d *Desk) Run(ctx context.Context) {
 
 // Report adds the homes that clients have found to need a relay. One goroutine calls it.
 func (d *Desk) Report(s *state.State, report *state.MemberReport) {
-	report.Wanted = slices.DeleteFunc(d.wanted.Take(state.MaxWanted), func(home seating.HomeID) bool { return !s.Seating().NeedsRefill(home) })
+	seats := s.Seating()
+	report.Wanted = slices.DeleteFunc(d.wanted.Take(state.MaxWanted), func(home seating.HomeID) bool {
+		return !seats.NeedsRefill(home) && seats.ToDoubt(home) == 0
+	})
+	d.doubts.keepTo(seats)
 }
 
 // Urgent signals that a client is waiting for the member's next report.

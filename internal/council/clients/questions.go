@@ -109,6 +109,7 @@ type sight struct {
 	whole   message.Standing // but for Left, and for Record until it is needed
 	portal  record.Key
 	carrier seating.Carrier
+	toDoubt int // see [seating.State.ToDoubt]
 	news    <-chan struct{}
 
 	recorded bool
@@ -150,6 +151,7 @@ func (s *sitting) look(home uint64) *sight {
 		h := moves.OfHome(st.Seating(), id)
 		v.whole = message.Standing{Prospect: h.Prospect, Relay: h.Relay}
 		v.portal, v.carrier, needsRefill = h.Portal, h.Carrier&^seating.IPv6, st.Seating().NeedsRefill(id)
+		v.toDoubt = st.Seating().ToDoubt(id)
 	})
 	if v.whole.Prospect == message.Seated && v.carrier == reach.Punched && s.portals.STUNIsDown() {
 		v.whole.Prospect = message.NoSTUN
@@ -189,6 +191,10 @@ func (s *sitting) tell(w *asker, v *sight, left bool) {
 	}
 	if ask.IsCutOff(q, &whole, s.now) && s.cutOffLately.First(q.Identity, 10*time.Minute) {
 		s.counts.cutOff[reach.Named(uint8(v.carrier))].Inc()
+		if id := seating.HomeID(v.id); v.toDoubt > 0 && s.doubts.add(id, v.toDoubt) {
+			s.wanted.Add(id)
+			host.Wake(s.urgent)
+		}
 	}
 	s.send(&w.Request.to, v.answers[key])
 }

@@ -28,7 +28,7 @@ type MemberReport struct {
 	Admit    []record.Peer    // nodes whose puzzles it has checked, and that it has reached
 	Up, Down []record.Key     // nodes that it can now reach, or no longer can
 	Used     []Seat           // Unused seats for which it has seen a registration
-	Wanted   []seating.HomeID // homes in which someone is waiting for a successor
+	Wanted   []seating.HomeID // homes in which someone is waiting for a successor, or that are on trial and whose people are cut off
 	Silent   *Portals         // all the portals that it does not hear, if that has changed
 
 	Keys        [keyCount]*sharedkey.Packet
@@ -154,6 +154,9 @@ func (s *State) applyMemberReport(report *MemberReport) bool {
 	}
 	for _, seat := range report.Used {
 		s.seating.Used(seat.Home, seat.Relay)
+	}
+	for _, home := range report.Wanted {
+		s.seating.Doubt(home, report.Member, s.network.Roster().HonestAmong())
 	}
 	if report.Silent != nil {
 		m.Silent = *report.Silent
