@@ -202,43 +202,6 @@ func TestACallGoesToItsOwnPortalOrASiblingAndNoOther(t *testing.T) {
 	}
 }
 
-func TestCallsAvoidAPortalThatHasNoRoomUnlessNoSiblingHasAny(t *testing.T) {
-	s := start(t, lifeline.Config{})
-	uplinks := s.attach(0, 1)
-	for full, want := range []int{1, 0} {
-		for range 4 {
-			began := time.Now()
-			for _, u := range uplinks[:full+1] {
-				if err := u.Call(t.Context(), uplink.NoRoom, nil, nil); err != nil {
-					t.Fatal(err)
-				}
-			}
-			_, got, err := s.call(s.passOf(0), portalNumber(0))
-			if stillHeeded := time.Since(began) < uplink.NoRoomLife; got != want && stillHeeded {
-				t.Errorf("with %d portals full it reached %d (%v), want %d", full+1, got, err, want)
-			}
-		}
-	}
-}
-
-// A great wave strains most portals. The rest could not bear everyone's calls.
-func TestCallsStayWhereTheyAreIfMostSiblingsHaveNoRoom(t *testing.T) {
-	s := start(t, lifeline.Config{})
-	uplinks := s.attach(3, 4, 5)
-	for range 4 {
-		began := time.Now()
-		for _, u := range uplinks[:2] {
-			if err := u.Call(t.Context(), uplink.NoRoom, nil, nil); err != nil {
-				t.Fatal(err)
-			}
-		}
-		_, got, err := s.call(s.passOf(0), portalNumber(3))
-		if stillHeeded := time.Since(began) < uplink.NoRoomLife; got != 3 && stillHeeded {
-			t.Errorf("it reached %d (%v)", got, err)
-		}
-	}
-}
-
 func TestStrangersReachNoPortalAndCannotPoseAsOne(t *testing.T) {
 	s := start(t, lifeline.Config{})
 	s.attach(0)

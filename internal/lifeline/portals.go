@@ -6,12 +6,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/listener"
 	"example.com/hopscotch/internal/uplink"
@@ -23,7 +21,6 @@ type portals struct {
 	network *record.Network
 	log     *slog.Logger
 	uplinks sync.Map // of *uplink.Uplink, by the portal's key
-	noRoom  sync.Map // of time.Time, by the key of a portal that is attached: when it last said so
 }
 
 // serve keeps the latest uplink of each portal that the roster lists, until ctx ends.
@@ -46,30 +43,11 @@ func (ps *portals) serve(ctx context.Context, ln net.Listener) {
 			old.(*uplink.Uplink).Close()
 		}
 		defer ps.uplinks.CompareAndDelete(hello.Relay, u)
-		if err := ps.hear(hello.Relay, u); ctx.Err() == nil {
+		// A portal opens no stream, so this returns when the uplink ends.
+		if _, err := u.Accept(); ctx.Err() == nil {
 			ps.log.Info("a portal's uplink has ended", "portal", hello.Relay, "err", err)
 		}
 	})
-}
-
-// hear takes what a portal says, until its uplink ends.
-func (ps *portals) hear(portal record.Key, u *uplink.Uplink) error {
-	defer ps.noRoom.Delete(portal)
-	for {
-		stream, err := u.Accept()
-		if err != nil {
-			return err
-		}
-		if purpose, err := uplink.ReadPurpose(stream); err == nil && purpose == uplink.NoRoom {
-			ps.noRoom.Store(portal, time.Now())
-		}
-		stream.Close()
-	}
-}
-
-func (ps *portals) hasRoom(portal record.Key) bool {
-	said, ok := ps.noRoom.Load(portal)
-	return !ok || time.Since(said.(time.Time)) >= uplink.NoRoomLife
 }
 
 func (ps *portals) uplink(portal record.Key) *uplink.Uplink {
@@ -94,31 +72,22 @@ func (ps *portals) reach(ctx context.Context, want record.Portal) *uplink.Uplink
 	return nil
 }
 
-// choose returns the uplink of the portal that is wanted, or if that is quiet or has no room of a sibling, or nil.
-// If many have no room, it is best to stay: the rest could not bear everyone, and a session that moves costs both portals a handshake.
+// choose returns the uplink of the portal that is wanted, or if that is quiet of any sibling that is not, or nil.
 func (ps *portals) choose(want record.Portal) *uplink.Uplink {
-	var heard, roomy []*uplink.Uplink
-	var wanted *uplink.Uplink
+	var siblings []*uplink.Uplink
 	for _, listed := range ps.network.Roster().Portals {
-		u := ps.uplink(listed.Key)
-		if listed.Operator != want.Operator || u.Silence() >= uplink.Quiet {
-			continue
-		}
-		if heard = append(heard, u); listed.Key == want.Key {
-			wanted = u
-		}
-		if ps.hasRoom(listed.Key) {
-			roomy = append(roomy, u)
+		switch u := ps.uplink(listed.Key); {
+		case listed.Operator != want.Operator || u.Silence() >= uplink.Quiet:
+		case listed.Key == want.Key:
+			return u
+		default:
+			siblings = append(siblings, u)
 		}
 	}
-	choices := heard
-	if control.MayAvoid(len(heard)-len(roomy), len(heard)) {
-		choices = roomy
+	if len(siblings) == 0 {
+		return nil
 	}
-	if len(choices) == 0 || slices.Contains(choices, wanted) {
-		return wanted
-	}
-	return choices[rand.N(len(choices))]
+	return siblings[rand.N(len(siblings))]
 }
 
 func (ps *portals) attached() (n int) {

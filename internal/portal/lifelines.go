@@ -70,26 +70,9 @@ func (p *portal) serveLifeline(ctx context.Context, l record.Peer) {
 	}
 	defer u.Close()
 	defer context.AfterFunc(ctx, u.Close)()
-	p.tasks.Go(func() { p.tellOfStrain(ctx, u) })
 	p.serveStreams(u, func(purpose uplink.Purpose, stream net.Conn) {
 		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward {
 			p.serveTunnel(stream, tunnelserver.Origin{Relay: owner, Client: groups.Owner(), Lifeline: true})
 		}
 	})
-}
-
-// tellOfStrain asks a lifeline to take new calls to a sibling whenever the portal is strained, until the uplink ends.
-func (p *portal) tellOfStrain(ctx context.Context, u *uplink.Uplink) {
-	for u.Open() {
-		began := p.strainBegan.Next()
-		if p.isStrained() {
-			_ = u.Call(ctx, uplink.NoRoom, nil, nil) // It is said again.
-			host.Await(ctx, uplink.NoRoomLife/3, u.Done(), nil)
-			continue
-		}
-		select {
-		case <-began:
-		case <-u.Done():
-		}
-	}
 }

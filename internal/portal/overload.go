@@ -141,7 +141,7 @@ func (p *portal) diskFails(now time.Time) bool {
 	return p.disk.Hung() || now.Sub(p.diskWorked) > diskPatience
 }
 
-// noteStrain has the council and the lifelines told at once that the portal has become short of processors.
+// noteStrain has the council told at once that the portal has become short of processors.
 func (p *portal) noteStrain(strained bool) {
 	if !strained {
 		p.strained.Store(nil)
@@ -149,7 +149,6 @@ func (p *portal) noteStrain(strained bool) {
 		p.Log.Warn("the portal is short of processors, so people are sent to others; give it more, or add a portal")
 		p.strained.Store(new(time.Now()))
 		host.Wake(p.outbox.news)
-		p.strainBegan.Notify()
 	}
 }
 
