@@ -77,12 +77,11 @@ func (c *Client) dialLifeline(ctx context.Context, attempt int) (*tunnel.Conn, e
 	if held == nil || len(roster.Lifelines) == 0 {
 		return nil, errNoLifeline
 	}
-	listed, wait := c.willingLifelines(roster)
+	listed, wait := c.willingLifelines(inOrderOf(held, roster.Lifelines))
 	if len(listed) == 0 {
 		return nil, tunnel.Full(wait, lifelinehttp.ErrBusy.Error())
 	}
-	// Each pass has a first choice, so that few lifelines see one person.
-	lifeline := listed[(int(binary.BigEndian.Uint16(held.Serial[:]))+attempt)%len(listed)]
+	lifeline := listed[(attempt-1)%len(listed)]
 	var conn *tunnel.Conn
 	var err error = lifelinehttp.ErrNoPortal
 	for _, portal := range c.portalsToCall(roster, attempt > len(roster.Lifelines)) {
@@ -107,10 +106,19 @@ func (c *Client) dialLifeline(ctx context.Context, attempt int) (*tunnel.Conn, e
 	return nil, tunnel.Full(wait, refusal.Error())
 }
 
+// inOrderOf returns the lifelines in an order that a pass keeps, so that few see one person. Each pass has
+// its own. If all went on to the next in the roster, one that failed in a wave would double the load of that.
+func inOrderOf(held *pass.Held, listed []record.Lifeline) []record.Lifeline {
+	listed = slices.Clone(listed)
+	draw := rand.New(rand.NewChaCha8(held.Secret.Derive("lifelines")))
+	draw.Shuffle(len(listed), func(i, j int) { listed[i], listed[j] = listed[j], listed[i] })
+	return listed
+}
+
 // willingLifelines returns those that may be called now. If there are none, it says when there will be one.
-func (c *Client) willingLifelines(roster *record.Roster) (willing []record.Lifeline, wait time.Duration) {
+func (c *Client) willingLifelines(listed []record.Lifeline) (willing []record.Lifeline, wait time.Duration) {
 	wait = time.Minute
-	for _, l := range roster.Lifelines {
+	for _, l := range listed {
 		left := c.hintOf(l).Left()
 		if left == 0 {
 			willing = append(willing, l)
