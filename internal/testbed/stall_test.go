@@ -3,6 +3,8 @@ package testbed_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -91,6 +93,28 @@ func TestTrafficFlowsAgainWithinTwoSecondsOfABlock(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One has the handshake with the portal, and the other the question and its answer.
+func TestAnAnswerThroughALifelineTakesTwoRequests(t *testing.T) {
+	t.Parallel()
+	var answered atomic.Int64
+	testbed.Run(t, wrapped(func(ctx context.Context, honest frontdoor.Job) []byte { defer answered.Add(1); return honest(ctx) }), func(w *testbed.World) {
+		p := w.People[0]
+		relay := p.Relay()
+		p.Rest()
+		time.Sleep(20 * time.Second)
+		w.Block(relay)
+		conn, err := p.Client.DialContext(w.T.Context(), "tcp", w.SecondSite(func(_ context.Context, c net.Conn) { io.Copy(c, c) }))
+		if err != nil {
+			w.T.Fatal(err)
+		}
+		defer conn.Close()
+		io.WriteString(conn, "?")
+		if _, err := conn.Read(make([]byte, 1)); err != nil || answered.Load() != 2 {
+			w.T.Errorf("it took %d (%v)", answered.Load(), err)
+		}
+	})
 }
 
 func TestSomeoneWhoComesToADeadRelaysSuccessorCallsNoLifeline(t *testing.T) {

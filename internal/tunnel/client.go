@@ -71,7 +71,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	attached := &resumable.Conn{
 		Transport: conn.TLS, Closer: conn, Timing: conn.timing, Changed: c.changed,
 		LateAfter: conn.lateAfter, LateLimit: conn.LateLimit, Heard: conn.heard, MayFreeze: expectFreeze,
-		LateMargin: conn.lateMargin, AcksAsk: !conn.byRequests,
+		LateMargin: conn.lateMargin, AcksAsk: !conn.byRequests, ByRequests: conn.byRequests,
 	}
 	if expectFreeze {
 		attached.Timing.FirstPing = min(attached.Timing.FirstPing, attached.LateAfter/8)

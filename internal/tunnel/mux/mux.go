@@ -126,7 +126,7 @@ func (m *Mux) add(id uint32, group Group) *Stream {
 	s := &Stream{mux: m, id: id, group: group, allowed: FirstWindow, window: newWindow()}
 	s.readable.L, s.writable.L = &m.mu, &m.mu
 	if m.cfg.Window > 0 && s.window.resize(m.cfg.Window) {
-		s.oweLater(Window)
+		s.owes |= 1 << Window // It goes with the Open, or the first Credit. Alone, it would hold up the answer behind it on a lifeline.
 	}
 	m.streams[id] = s
 	side := m.sideOf(id)

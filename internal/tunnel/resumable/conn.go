@@ -38,6 +38,9 @@ type Conn struct {
 	// AcksAsk has a delayed acknowledgement ask for an answer if no bytes have been sent since the last.
 	// That is a download, and one that has just stalled looks like one that has finished.
 	AcksAsk bool
+	// ByRequests says that the portal's frames must be fetched, so that one which is sent alone holds the next up for
+	// a round trip. A client that resumes with bytes to repeat then pings only if it must hear before it can send more.
+	ByRequests bool
 	// Nested says that Transport is a stream of another session. That ends it if the path fails, and may hold
 	// an answer up for any time. So the client does not give it up, and pings on so that the portal does not.
 	Nested bool
@@ -77,13 +80,19 @@ type Conn struct {
 func (c *Conn) atClient() bool { return c.LateAfter > 0 }
 func (c *Conn) lost() bool     { return c.alive.Err() != nil }
 
+// resuming reports whether a client has yet to hear how much the portal has.
+func (c *Conn) resuming() bool { return c.atClient() && c.stream.turn > 0 && !c.answered }
+
+// mustHear reports whether it may send no more until it has.
+func (c *Conn) mustHear() bool { return c.resuming() && c.sent >= maxRepeated }
+
 func (c *Conn) start(s *Stream, offset uint64) {
 	c.stream, c.sendable, c.next, c.deliveredBefore = s, make(chan struct{}, 1), offset, s.delivered()
 	s.sendable.Store(c.sendable)
 	c.lag.limit = firstAhead
 	c.alive, c.end = context.WithCancel(context.Background())
 	// The last acknowledgements may have been lost with the previous connection.
-	c.pingNow = c.atClient() && s.turn > 0
+	c.pingNow = c.resuming() && (!c.ByRequests || s.out.len() == 0)
 	c.pingAfter = jitter(c.Timing.FirstPing)
 	c.timerAt, c.timer = time.Now().Add(portalTimeout), time.AfterFunc(portalTimeout, c.onTimer)
 	c.resetSilenceDeadlines()
@@ -163,8 +172,8 @@ func (c *Conn) send() {
 // nextBytes returns how many bytes it has put in payload: those that the last connection may have lost, or else new ones.
 func (c *Conn) nextBytes(payload []byte) int {
 	s := c.stream
-	switch mayBeRepeating := c.atClient() && s.turn > 0 && !c.answered; {
-	case mayBeRepeating && c.sent >= maxRepeated && s.err == nil:
+	switch {
+	case c.mustHear() && s.err == nil:
 		return 0
 	case c.next < s.out.end:
 		return s.out.peek(payload, c.next)
@@ -194,6 +203,9 @@ func (c *Conn) nextFrame(payload []byte) (frameHeader, bool) {
 		return frameHeader{}, false
 	}
 	c.next, c.sent = c.next+uint64(h.length), c.sent+uint64(h.length)
+	if c.ByRequests && h.length > 0 && c.mustHear() {
+		c.pingNow = true
+	}
 	fresh := c.next > s.sent // so no other connection has delivered it
 	s.sent = max(s.sent, c.next)
 	switch {
