@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/lifeline"
@@ -252,6 +253,29 @@ func TestLifelinesThatFailHideNoneThatWorks(t *testing.T) {
 			})
 		}
 	}
+}
+
+// One of the two is the first choice.
+func TestASilentFrontCostsUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Lifelines: 2}, func(w *testbed.World) {
+		p := w.People[0]
+		relay := p.Relay()
+		w.Members.Kill()
+		var took [2]time.Duration
+		for i, silent := range w.Lifelines {
+			heal, unblock := w.Block(silent), w.Block(relay)
+			w.Await("the relay is missed", lifelineWithin, func() bool { return p.Client.Status().Phase != client.Connected })
+			took[i] = p.AwaitPage(lifelineWithin)
+			heal()
+			unblock()
+			p.AwaitRelay(time.Minute)
+			time.Sleep(20 * time.Second)
+		}
+		if cost := (took[0] - took[1]).Abs(); cost < 2*time.Second || cost > 3*time.Second {
+			w.T.Errorf("pages took %v", took)
+		}
+	})
 }
 
 // Each call takes longer than a client waits before it makes another.

@@ -154,7 +154,9 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		c.start(a.ID, func(ctx context.Context) { c.dial(ctx, a) })
 	case machine.DialLifeline:
 		c.start(a.ID, func(ctx context.Context) {
-			conn, err := c.dialLifeline(ctx, a.Attempt)
+			conn, err := c.dialLifeline(ctx, a.Attempt, func() {
+				c.update(func() { c.step(machine.Reached{ID: a.ID, Stage: tunnel.ReachedRelay}) })
+			})
 			c.dialEnded(machine.DialFailed{ID: a.ID}, conn, err, func() { c.lastUsed.Conn = nil })
 		})
 	case machine.Use:

@@ -72,7 +72,8 @@ func (c *Client) wantsPass() bool {
 
 // dialLifeline opens a connection to a portal through a lifeline. Attempts count from 1, and go in turn to
 // each that has not asked to be left alone. The error is a [*tunnel.FullError] if the lifeline gave a reason.
-func (c *Client) dialLifeline(ctx context.Context, attempt int) (*tunnel.Conn, error) {
+// It calls opened once a front has shaken hands.
+func (c *Client) dialLifeline(ctx context.Context, attempt int, opened func()) (*tunnel.Conn, error) {
 	roster, held := c.servers.Network().Roster(), c.snapshot().Pass
 	if held == nil || len(roster.Lifelines) == 0 {
 		return nil, errNoLifeline
@@ -85,7 +86,7 @@ func (c *Client) dialLifeline(ctx context.Context, attempt int) (*tunnel.Conn, e
 	var conn *tunnel.Conn
 	var err error = lifelinehttp.ErrNoPortal
 	for _, portal := range c.portalsToCall(roster, attempt > len(roster.Lifelines)) {
-		if conn, err = c.call(ctx, lifeline, held, portal); !errors.Is(err, lifelinehttp.ErrNoPortal) {
+		if conn, err = c.call(ctx, lifeline, held, portal, opened); !errors.Is(err, lifelinehttp.ErrNoPortal) {
 			break
 		}
 	}
@@ -152,7 +153,7 @@ func (c *Client) portalsToCall(roster *record.Roster, others bool) (portals []re
 	return portals
 }
 
-func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.Held, to record.Portal) (*tunnel.Conn, error) {
+func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.Held, to record.Portal, opened func()) (*tunnel.Conn, error) {
 	network := c.servers.Network()
 	call, key, err := held.Call(network.ID(), lifeline.Box, to)
 	if err != nil {
@@ -171,6 +172,7 @@ func (c *Client) call(ctx context.Context, lifeline record.Lifeline, held *pass.
 		}
 		return nil, tunnel.WithoutAddress(err)
 	}
+	opened()
 	return c.tunnel.DialOver(ctx, func(first []byte) (net.Conn, error) {
 		stream, err := lifelinehttp.Open(ctx, lifelinehttp.Heeding(lifelinehttp.Tagging(front, key), c.hintOf(lifeline)), call, first)
 		if err != nil {

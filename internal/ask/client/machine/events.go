@@ -27,7 +27,7 @@ type (
 		Plain   bool // see carrier.Route
 		Short   bool // by a braid of the shortest strands, since the line may freeze a whole handshake
 	}
-	// DialLifeline dials a lifeline. It ends when it has [Reached] a portal, or in [DialFailed].
+	// DialLifeline dials a lifeline, whose front stands for the relay. It ends when it has [Reached] a portal, or in [DialFailed].
 	DialLifeline struct {
 		ID      ID
 		Attempt int // from 1

@@ -57,4 +57,6 @@ const (
 	// lifelineSilence is how long a dial goes on alone, if there is another lifeline. A CDN takes many
 	// seconds to say that one is down. One that is only busy has refused by then, or is about to finish.
 	lifelineSilence = timing.DoorWait + 3*time.Second/2
+	// frontSilence replaces it until the front has shaken hands, which a busy one has done or refused by then.
+	frontSilence = timing.DoorWait + time.Second/2
 )

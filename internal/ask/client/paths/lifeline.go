@@ -14,6 +14,7 @@ import (
 type lifeline struct {
 	machine.Task
 	began  time.Time // the dial in progress
+	opened bool      // its front has shaken hands
 	failed int       // dials and connections, each of which turns to the next lifeline
 	slow   slowDial
 }
@@ -48,7 +49,11 @@ func (m *Machine) lifelineAt(outlook Outlook) time.Time {
 	case l.ID != 0 && m.step.OtherLifelines == 0:
 		return l.began.Add(line.Patience(rtt) + m.step.Line.Slack)
 	case l.ID != 0:
-		next := l.began.Add(max(lifelineSilence, lifelineTrips*rtt))
+		alone := frontSilence
+		if l.opened {
+			alone = lifelineSilence
+		}
+		next := l.began.Add(max(alone, lifelineTrips*rtt))
 		if l.slow.id != 0 {
 			next = machine.Latest(next, l.slow.began.Add(line.Patience(rtt)))
 		}
@@ -88,7 +93,7 @@ func (m *Machine) dialLifeline() {
 		l.slow = slowDial{l.ID, l.began, l.failed}
 		l.failed++
 	}
-	l.began = m.step.Time
+	l.began, l.opened = m.step.Time, false
 	m.step.Do(machine.DialLifeline{ID: l.Begin(m.step), Attempt: l.failed + 1})
 }
 
@@ -96,6 +101,7 @@ func (m *Machine) lifelineReached(e machine.Reached) {
 	l := &m.lifeline
 	switch {
 	case e.Stage != tunnel.ReachedPortal:
+		l.opened = l.opened || e.ID == l.ID && e.Stage == tunnel.ReachedRelay
 		return
 	case e.ID == l.ID:
 		l.ID = 0
