@@ -202,6 +202,20 @@ func TestACallGoesToItsOwnPortalOrASiblingAndNoOther(t *testing.T) {
 	}
 }
 
+// Whoever could strain portals could otherwise steer calls.
+func TestAPortalThatSaysItHasNoRoomKeepsItsCalls(t *testing.T) {
+	s := start(t, lifeline.Config{})
+	uplinks := s.attach(0, 1)
+	for range 4 {
+		if err := uplinks[0].Call(t.Context(), uplink.NoRoom, nil, nil); err != nil {
+			t.Fatal(err)
+		}
+		if _, got, err := s.call(s.passOf(0), portalNumber(0)); got != 0 {
+			t.Errorf("it reached %d (%v)", got, err)
+		}
+	}
+}
+
 func TestStrangersReachNoPortalAndCannotPoseAsOne(t *testing.T) {
 	s := start(t, lifeline.Config{})
 	s.attach(0)

@@ -43,9 +43,11 @@ func (ps *portals) serve(ctx context.Context, ln net.Listener) {
 			old.(*uplink.Uplink).Close()
 		}
 		defer ps.uplinks.CompareAndDelete(hello.Relay, u)
-		// A portal opens no stream, so this returns when the uplink ends.
-		if _, err := u.Accept(); ctx.Err() == nil {
-			ps.log.Info("a portal's uplink has ended", "portal", hello.Relay, "err", err)
+		for stream, err := u.Accept(); err == nil; stream, err = u.Accept() {
+			stream.Close() // A portal has nothing to ask.
+		}
+		if ctx.Err() == nil {
+			ps.log.Info("a portal's uplink has ended", "portal", hello.Relay)
 		}
 	})
 }
