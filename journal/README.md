@@ -386,6 +386,7 @@ Read these first.
 - [2872](2872-a-wave-at-the-doors.md) A wave at the lifelines' and gateways' doors, and why our HTTP/2 server stays.
 - [3281](3281-what-is-left-of-a-phones-cost.md) What is left of a phone's cost, and a gateway's and a lifeline's on quiet cores.
 - [5121](5121-what-the-fixes-cost-in-a-wave.md) What revision 5's fixes cost in a wave, and a fault that only the timing found.
+- [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
 - [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
 
 ## The whole country
