@@ -84,6 +84,7 @@ type gateway struct {
 	directories *directory.Budget
 	callers     callers
 	unanswered  atomic.Int64 // rounds in a row, of its pings to the nodes
+	missesShard atomic.Bool  // see watchShards
 
 	served, shed, junk *metrics.Count
 	latency            *metrics.Histogram
@@ -138,6 +139,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { reserve.Run(running) })
 	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
+	tasks.Go(func() { g.watchShards(running, cfg) })
 	store := releases.Open(cfg.Releases, cfg.Dir, cfg.Log, cfg.Metrics)
 	tasks.Go(func() { store.Follow(running, cfg.Network, cfg.Seed.Signer(), cfg.Host.Dial) })
 	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))

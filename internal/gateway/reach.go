@@ -95,6 +95,9 @@ func (g *gateway) checkNodes() error {
 	if g.unanswered.Load() >= roundsOfPatience {
 		return errNoNodes
 	}
+	if g.missesShard.Load() {
+		return errNoShard
+	}
 	return nil
 }
 

@@ -111,6 +111,15 @@ func TestARelayThatCannotRegisterIsUnhealthy(t *testing.T) {
 	}
 }
 
+// startMoreNodes brings their number up to so many.
+func (w *world) startMoreNodes(nodes int) {
+	for i := record.Replicas; i < nodes; i++ {
+		addr := fmt.Sprintf("10.0.%d.1:7000", i)
+		cfg := node.Config{Dir: w.newNodeDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(addr)), Listen: addr}
+		w.process(ipOf(addr), func(ctx context.Context) error { return node.Run(ctx, cfg) }).start()
+	}
+}
+
 // grown is the first epoch of losesItsShards with several shards.
 const grown = 5
 
@@ -126,11 +135,7 @@ func (w *world) losesItsShards(cut func(*testRelay, []*process)) *testRelay {
 	}
 	r := w.serve(w.newRelay(1), 7)
 	time.Sleep(time.Until(p.Start(grown - 1)))
-	for i := record.Replicas; i < nodes; i++ {
-		addr := fmt.Sprintf("10.0.%d.1:7000", i)
-		cfg := node.Config{Dir: w.newNodeDir(), Seed: recordtest.NodeSeed(i), Network: w.network(), Host: w.host(ipOf(addr)), Listen: addr}
-		w.process(ipOf(addr), func(ctx context.Context) error { return node.Run(ctx, cfg) }).start()
-	}
+	w.startMoreNodes(nodes)
 	w.await("a registration in the larger network", 2*p.Epoch, r.saved(grown, false))
 	for e := uint32(grown + 1); e < grown+4; e++ {
 		time.Sleep(time.Until(p.Start(e).Add(-lease)))

@@ -2,6 +2,7 @@ package portal_test
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"net/netip"
 	"slices"
@@ -158,4 +159,44 @@ func TestAPortalThatMissesAWholeShardIsUnhealthy(t *testing.T) {
 			})
 		})
 	})
+}
+
+// Bug 4372. The nodes that it misses are a quarter of all.
+func TestAGatewayThatMissesAWholeShardIsUnhealthy(t *testing.T) {
+	for reached := range 2 {
+		t.Run(fmt.Sprint("it reaches ", reached), func(t *testing.T) {
+			inWorldWith(t, 1, 5*time.Minute, func(w *world) {
+				const addr = "9.0.0.1:443"
+				table := w.council.Table(grown, 4*record.Replicas)
+				w.council.locked(func() { w.council.tables[grown] = table })
+				time.Sleep(time.Until(w.roster.Params.Start(grown).Add(-time.Minute)))
+				w.startMoreNodes(4 * record.Replicas)
+				cfg := gateway.Config{Dir: w.TempDir(), Seed: recordtest.Seed("gateway %d", 0), Network: w.network(), Host: w.host(ipOf(addr)), Metrics: metrics.New(), Listen: addr, Plain: true}
+				g := w.process(ipOf(addr), func(ctx context.Context) error { return gateway.Run(ctx, cfg) })
+				g.start()
+				alarm := func() bool {
+					page := httptest.NewRecorder()
+					cfg.Metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/healthz", nil))
+					return strings.Contains(page.Body.String(), "nodes: ")
+				}
+				time.Sleep(time.Minute)
+				shard, _ := table.Proof(2)
+				lost := func(a, b netip.Addr) bool {
+					return a == g.ip && slices.ContainsFunc(shard.Replicas[reached:], func(p record.Peer) bool { return ipOf(p.Addr) == b })
+				}
+				w.setCut(func(from, to netip.Addr) bool { return lost(from, to) || lost(to, from) })
+				raised := false
+				for began := time.Now(); !raised && time.Since(began) < 140*time.Second; time.Sleep(time.Second) {
+					if raised = alarm(); raised && time.Since(began) < time.Minute {
+						w.Error("it tells of a fault that may yet pass")
+					}
+				}
+				if raised != (reached == 0) {
+					w.Errorf("its alarm is %v", raised)
+				}
+				w.setCut(nil)
+				w.await("its recovery", 30*time.Second, func() bool { return !alarm() })
+			})
+		})
+	}
 }
