@@ -19,6 +19,8 @@ const (
 	// so it is prompt only round the ring of replicas, and towards one that is ahead. The others, in case some
 	// in the ring withhold records, come one in each slowRepairGap. A shard in which nothing changes exchanges nothing.
 	slowRepairGap = 30 * time.Second
+	// FarRepairGap spaces a store's exchanges until its epoch opens.
+	FarRepairGap = 10 * time.Minute
 
 	repairDelay = time.Second
 	repairGap   = 500 * time.Millisecond
@@ -64,6 +66,9 @@ func (x *Exchange) ask() {
 func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 	for _, s := range r.stores {
 		if !s.active(r.network.Params(), now) {
+			if x := s.farRepair(r.network.Params(), now); x != nil {
+				due = append(due, x)
+			}
 			continue
 		}
 		ready, sure := r.ready(s, now), r.sure(s, now)
@@ -89,13 +94,30 @@ func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 				s.nextRepair = now.Up + repairGap
 				s.peers = append(slices.DeleteFunc(s.peers, func(o *peer) bool { return o == p }), p)
 			}
-			p.busy = true
-			x := &Exchange{To: p.Peer, store: s, peer: p}
-			x.ask()
-			due = append(due, x)
+			due = append(due, s.exchangeWith(p))
 		}
 	}
 	return due, pending
+}
+
+func (s *store) exchangeWith(p *peer) *Exchange {
+	p.busy = true
+	x := &Exchange{To: p.Peer, store: s, peer: p}
+	x.ask()
+	return x
+}
+
+// farRepair returns the exchange that is due, if any, for an epoch that has yet to open. Its notices were sent to a bare
+// majority, and must last for days. So each peer is asked in turn, whatever it was last known to have.
+func (s *store) farRepair(params record.Params, now Now) *Exchange {
+	if now.Up < s.nextFarRepair || len(s.ring) == 0 || !now.Time.Before(params.OpensAt(s.epoch())) {
+		return nil
+	}
+	s.nextFarRepair, s.farRepairs = now.Up+FarRepairGap, s.farRepairs+1
+	if p := s.ring[s.farRepairs%len(s.ring)]; !p.busy {
+		return s.exchangeWith(p)
+	}
+	return nil
 }
 
 // successor returns the next peer round the ring that answers, or nil.

@@ -121,3 +121,34 @@ func TestANoticeOutlastsRestartsAndLostDisks(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4368. The five that saved it lose their disks together, or all eight in turn, long before its epoch opens.
+func TestANoticeForAFarEpochOutlastsTheDisksThatSavedIt(t *testing.T) {
+	for name, between := range map[string]time.Duration{"together": 0, "in turn": 2 * replica.FarRepairGap} {
+		r := newShard(t)
+		notice := r.notice(1, false)
+		r.now.Time = r.params.Start(0)
+		notice.Since = r.now.Time
+		for _, i := range everyone[:majority] {
+			if reply, _ := r.store(i, notice.Sign(r.Network.ID(), operator)); reply.Status != message.OK {
+				t.Fatal(reply)
+			}
+		}
+		r.repair(4*replica.FarRepairGap, everyone...)
+		lost := everyone[:majority]
+		if between > 0 {
+			lost = everyone
+		}
+		for _, i := range lost {
+			r.restart(i)
+			r.repair(between, everyone...)
+		}
+		r.wait(r.params.Start(1).Sub(r.now.Time))
+		r.repair(time.Minute, everyone...)
+		for i := range everyone {
+			if r.leases(t, i, 1, time.Time{}) {
+				t.Errorf("%s: replica %d gives the replaced relay a lease", name, i)
+			}
+		}
+	}
+}
