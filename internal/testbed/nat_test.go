@@ -287,25 +287,39 @@ func TestANewcomerWithAWrongClockPunchesThrough(t *testing.T) {
 func TestALongOutageOfSTUNCostsNothing(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	outlastSTUN(t, func(*testbed.World) {})
+	outlastSTUN(t, 1, timing.DoubtBound, func(*testbed.World) {})
 }
 
 func TestMembersThatRestartInAnOutageOfSTUNStillKnowOfIt(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	outlastSTUN(t, func(w *testbed.World) { w.Members.Restart() })
+	outlastSTUN(t, 1, timing.DoubtBound, func(w *testbed.World) { w.Members.Restart() })
 }
 
-func outlastSTUN(t *testing.T, meanwhile func(*testbed.World)) {
+// Bug 4364. Clients took their word for every other question, so doubt ran at half its pace.
+func TestMembersThatLoseTheirDisksInAnOutageOfSTUNLearnOfIt(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	outlastSTUN(t, 4, 2*timing.DoubtBound, func(w *testbed.World) {
+		for _, m := range w.Members[:2] {
+			m.LoseDisk()
+			m.Start()
+			time.Sleep(30 * time.Second)
+		}
+		w.Delay(20*time.Millisecond, w.Members[2:])
+	})
+}
+
+func outlastSTUN(t *testing.T, members int, bound time.Duration, meanwhile func(*testbed.World)) {
 	plan := behindNAT
-	plan.Lifelines = 1
+	plan.Members, plan.Lifelines = members, 1
 	testbed.Run(t, plan, func(w *testbed.World) {
 		p := w.People[0]
 		heal := w.CutOff(w.STUN)
 		meanwhile(w)
 		p.Open()
 		p.AwaitPage(time.Minute)
-		for began := time.Now(); time.Since(began) < timing.DoubtBound+2*time.Minute; time.Sleep(100 * time.Millisecond) {
+		for began := time.Now(); time.Since(began) < bound+2*time.Minute; time.Sleep(100 * time.Millisecond) {
 			if s := p.Client.Status(); s.Phase == "moving" || s.Phase == "solving" {
 				w.T.Errorf("after %v it is %s: %s", time.Since(began), s.Phase, s.Reason)
 				return

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/council/member"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -28,7 +29,8 @@ var errNoSTUN = errors.New("the STUN servers have stopped answering, so nobody c
 
 type stunWatch struct {
 	punch.Witness
-	down atomic.Bool
+	lost atomic.Bool // this member has heard them before, and now does not
+	down atomic.Bool // it has lost them, or never heard them and is told that others have lost them
 }
 
 func (f *Feed) checkSTUN(ctx context.Context) bool {
@@ -36,10 +38,10 @@ func (f *Feed) checkSTUN(ctx context.Context) bool {
 	return punch.STUNWorks(context.WithoutCancel(ctx), f.Host.Sockets().DialUDP, f.Network.Roster().STUN)
 }
 
-// STUNIsDown reports whether the STUN servers have answered this member before, and now do not.
+// STUNIsDown reports whether the STUN servers have answered before, and now do not.
 func (f *Feed) STUNIsDown() bool { return f.stun.down.Load() }
 
-// WatchSTUN keeps that up to date. A member that has never heard STUN may just be unable to, and says nothing.
+// WatchSTUN keeps that up to date. A member that has never heard STUN may just be unable to, or have lost its disk, so it goes by the others.
 // One that has keeps that on disk, since members that restarted during an outage would otherwise deny it together.
 func (f *Feed) WatchSTUN(ctx context.Context) {
 	note := filepath.Join(f.Dir, "data", "heard-stun")
@@ -54,14 +56,34 @@ func (f *Feed) WatchSTUN(ctx context.Context) {
 		if heard && !saved {
 			saved = host.WriteFile(note, nil, 0o600) == nil // A disk that fails shows in the ledger's health.
 		}
-		listed := len(f.Network.Roster().STUN) >= 2
-		f.stun.down.Store(listed && heard && misses >= stunMisses)
+		silent := len(f.Network.Roster().STUN) >= 2 && misses >= stunMisses
+		f.stun.lost.Store(silent && heard)
+		f.stun.down.Store(silent && (heard || f.othersHaveLostSTUN(ctx)))
 		host.Sleep(ctx, stunEvery)
 	}
 }
 
-// HearsSTUN answers a portal that cannot hear them itself.
+// othersHaveLostSTUN reports whether enough members say so to include an honest one.
+func (f *Feed) othersHaveLostSTUN(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, member.AnswerTimeout)
+	defer cancel()
+	lacking := f.Network.Roster().HonestAmong()
+	for a := range f.Members.AskAll(ctx, f.Members.Council(), control.Sign(f.Network.ID(), f.Signer, f.Clock.Now(), new(control.AskSTUN))) {
+		var said control.HearsSTUN
+		if a.Err == nil && a.Reply.Decode(&said) == nil && !said.Hears {
+			lacking--
+		}
+	}
+	return lacking <= 0
+}
+
+// HearsSTUN answers a portal or a member that cannot hear them itself. A member is told "no" only by one that has lost them.
 func (f *Feed) HearsSTUN(ctx context.Context, req *message.RawRequest) message.Reply {
+	if asker, err := f.Signed(req, new(control.AskSTUN)); err == nil {
+		if _, listed := f.Network.Roster().MemberByKey(asker); listed {
+			return message.Answer(&control.HearsSTUN{Hears: !f.stun.lost.Load()})
+		}
+	}
 	if _, err := f.fromPortal(req, new(control.AskSTUN)); err != nil {
 		return f.Failed(err)
 	}
