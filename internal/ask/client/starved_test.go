@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -46,10 +45,9 @@ func TestAStarvedRelayCostsNoVoucher(t *testing.T) {
 	}
 }
 
-// The relay loses packets, and says only that it is strained.
+// Bug 5120. The relay loses packets, and says only that it is strained.
 func TestAStarvedRelayThatDoesNotSayItDropsCostsNoVoucher(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Racy(t, 5120, "paid to leave a starved relay")
 	if paid := paidAtStarvedRelays(seeds()/2, true, false); paid > 0 {
 		t.Errorf("%d of %d paid to leave a starved relay", paid, seeds()/2)
 	}

@@ -38,6 +38,7 @@ type rounds struct {
 	councilTrip               time.Duration
 	tested                    time.Time // when the last began that found no trouble
 	troubled                  time.Time // since when all have found some; zero if the last did not
+	stuck                     time.Time // since when all have found some, or have been too slow to judge a relay that is heard
 	recovered                 time.Time // when the last trouble can be taken to have ended everywhere
 	credible                  time.Time // when an isolation can, at a sibling that may have shared it
 }
@@ -54,7 +55,14 @@ type round struct {
 
 // Stalled reports whether the portal has for some time been unable to tell which of its relays are gone.
 func (m *Machine) Stalled() bool {
-	return !m.troubled.IsZero() && m.now.Sub(m.troubled) > timing.Settle
+	return !m.troubled.IsZero() && m.now.Sub(m.troubled) > timing.Settle || m.stuckFor(timing.GiveUp)
+}
+
+func (m *Machine) stuckFor(d time.Duration) bool { return !m.stuck.IsZero() && m.now.Sub(m.stuck) >= d }
+
+// ailsButIsHeard reports whether the portal's own slowness could be all that is wrong with r.
+func (m *Machine) ailsButIsHeard(r *relay) bool {
+	return !r.trial.since.IsZero() && m.now.Sub(r.heard) < timing.Failover
 }
 
 // Testify returns what a sibling should be told of a relay that has not answered this portal since an Onlooking event.
@@ -91,7 +99,7 @@ func (m *Machine) stepRounds() {
 	// A starved portal breaks runs itself, and blames no relay for that. To test itself over those would only keep it starved.
 	faulty := slices.ContainsFunc(m.active, func(r *relay) bool { return !r.trial.since.IsZero() && (r.fault != Serving || !m.starved()) })
 	if !faulty && !m.now.Before(m.onlookerUntil) {
-		m.round, m.troubled = nil, time.Time{}
+		m.round, m.troubled, m.stuck = nil, time.Time{}, time.Time{}
 		return
 	}
 	length := slowBeat
@@ -158,6 +166,11 @@ func (m *Machine) endRound(found health) {
 	}
 	if found <= alone {
 		m.tested, m.troubled = m.began, time.Time{}
+	}
+	if found > alone || found == alone && !m.councilVouches() && slices.ContainsFunc(m.active, m.ailsButIsHeard) {
+		m.stuck = earliest(m.stuck, m.began)
+	} else {
+		m.stuck = time.Time{}
 	}
 	ailing := 0
 	for _, r := range m.active {

@@ -343,3 +343,41 @@ func TestALongPauseDoesNotLengthenTheNextWait(t *testing.T) {
 	r.dies = b.now
 	b.loses(r, liveness.Gone, 0, 47*s)
 }
+
+// Bug 4361. The council then holds their people's doubt, or gives them successors at a portal that is well.
+func TestASlowPortalSaysThatItIsStalledAndKeepsTheRelaysThatItHears(t *testing.T) {
+	tier.Slow(t)
+	for _, relays := range []int{1, 3, 8} {
+		for rtt := 2 * s; rtt <= 10*s; rtt += s {
+			t.Run(fmt.Sprintf("%d relays at %v", relays, rtt), func(t *testing.T) {
+				b := newBench(t, relays, standby)
+				b.sibling = func(*host) liveness.Outcome { return liveness.Unchecked }
+				b.slowDown(rtt)
+				b.wait(2*timing.DoubtBound, b.relays...)
+				serves, stalled := false, true
+				for range 60 {
+					b.wait(s, b.relays...)
+					serves, stalled = serves || b.machine.State(b.relays[0].key) == liveness.Serving, stalled && b.machine.Stalled()
+				}
+				if !serves && !stalled {
+					t.Error("it never finds a relay serving, and does not keep saying that it is stalled")
+				}
+				b.slowDown(40 * ms)
+				b.wait(time.Minute, b.relays...)
+				if b.noneLost(); b.machine.Stalled() {
+					t.Error("it is still stalled")
+				}
+			})
+		}
+	}
+}
+
+func TestASlowPortalStillGivesUpARelayThatHasDied(t *testing.T) {
+	b := newBench(t, 3, standby)
+	b.sibling = func(*host) liveness.Outcome { return liveness.Unchecked }
+	b.slowDown(7 * s)
+	for _, r := range b.relays {
+		r.dies = b.now
+	}
+	b.loses(b.relays[0], liveness.Gone, 0, bound+timing.Failover)
+}

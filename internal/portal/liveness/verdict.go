@@ -122,6 +122,10 @@ func (m *Machine) count(r *relay) {
 	if t.doubt += length; r.fault == Serving {
 		t.doubt = 0
 	}
+	// After so long a stall the council seats successors at a portal that is well, or else lets nobody pay. So the bound is not needed.
+	if long := timing.SilenceBound - timing.Failover; m.stuckFor(long) && m.ailsButIsHeard(r) {
+		t.doubt = min(t.doubt, long)
+	}
 	if m.blames(r) && !r.servesSteadily() {
 		_, wait := m.sentence(r)
 		t.spent += float64(length) / float64(wait)
