@@ -59,14 +59,17 @@ func (t *carrierTally) on(set carriers) (n int) {
 // common reports whether the carriers have enough relays to be asked for, at most of
 // the operators. One alone could invent those relays, and get everyone who asks.
 // Only relays within the client's reach count.
-func (s *State) common(set, reach carriers) bool {
+func (s *State) common(set, reach carriers) bool { return s.oneIn(rarestCarriers, set, reach) }
+
+// oneIn is common, for one relay in n.
+func (s *State) oneIn(n int, set, reach carriers) bool {
 	operators, haveEnough := 0, 0
 	for _, o := range s.operators {
 		all, on := o.usable.on(reach&s.inUse), o.usable.on(set&s.inUse)
 		if all > 0 {
 			operators++
 		}
-		if on > 0 && on*rarestCarriers >= all {
+		if on > 0 && on*n >= all {
 			haveEnough++
 		}
 	}
@@ -106,7 +109,7 @@ func (s *State) wishOf(from *home, avoid []Carrier) wish {
 
 // ownWish is what the client asks for. Each carrier to avoid is left out in turn, if the rest are still
 // common. But a relay that has gone is no evidence against its carrier, so those who leave it keep that
-// carrier, unless people had been paying to leave it, or their line itself shows that it has lost UDP.
+// carrier, unless people had been paying to leave it, or they rule it out.
 func (s *State) ownWish(from *home, avoid []Carrier) wish {
 	family := anyCarrier // What is common is judged among all of these, or two wishes would single out a sixty-fourth.
 	if slices.Contains(avoid, NoIPv6) || slices.Contains(avoid, UnprovedIPv6) && s.rules >= Revision4Rules {
@@ -115,10 +118,11 @@ func (s *State) ownWish(from *home, avoid []Carrier) wish {
 	if slices.Contains(avoid, NoPunch) {
 		family &= openPorts
 	}
-	w := wish{carriers: family, reach: family}
+	out := s.ruledOut(avoid)
+	w := wish{carriers: family &^ out, reach: family &^ out, family: family, ruledOut: out, narrowed: out != 0}
 	if slices.Contains(avoid, StrictLine) {
-		if i := slices.IndexFunc(strictWays[:], func(ways carriers) bool { return s.common(ways&family, family) }); i >= 0 {
-			w.carriers, w.reach = strictWays[i]&family, strictWays[i]&family
+		if i := slices.IndexFunc(strictWays[:], func(ways carriers) bool { return s.common(ways&w.reach, family) }); i >= 0 {
+			w.carriers, w.reach = strictWays[i]&w.reach, strictWays[i]&w.reach
 		}
 	}
 	var same carriers
@@ -128,10 +132,6 @@ func (s *State) ownWish(from *home, avoid []Carrier) wish {
 		if own := inAnyFamily(from.last().Carrier) & w.reach; !from.served() && !doubted && s.common(own, family) {
 			same = own
 		}
-	}
-	w.noUDP = s.rules >= Revision5Rules && slices.Contains(avoid, NoUDP)
-	if w.noUDP {
-		same &^= overUDP
 	}
 	for _, c := range avoid {
 		if rest := w.carriers &^ (inAnyFamily(c) &^ same); s.common(rest, family) {

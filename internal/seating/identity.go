@@ -12,6 +12,9 @@ import (
 // sweepEvery is the number of epochs between passes over all identities.
 const sweepEvery = 4
 
+// noRelayHint is for a voucher that no more effort would help.
+const noRelayHint = 2 * time.Second
+
 type identity struct {
 	home   HomeID // 0 while it waits for one
 	seen   uint32 // epoch of the last check-in, or in which it became homeless; see also excuse
@@ -94,6 +97,9 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	if needsRoom := isNew || handedOver; taken || s.Spent(voucher) && claim == nil || needsRoom && !s.canRemember(rung) {
 		return 0, ladder.LongHint
 	}
+	if hint := s.tooRare(w, v.Effort); hint > 0 {
+		return 0, hint
+	}
 	h := s.triedHome(lane, from, w)
 	if isNew || claim != nil && claim.status == homeless {
 		// A voucher counts for its rung, once, even if there is no home for it yet.
@@ -120,7 +126,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	case h == nil && s.Credit(lane) == 0:
 		return 0, ladder.LongHint
 	case h == nil: // there are no relays to be had, so a costlier voucher would not help
-		return 0, 2 * time.Second
+		return 0, noRelayHint
 	case from != nil:
 		s.blame(from, v.Blame)
 		s.drop(from, s.identities.Edit(shorten(v.From)))

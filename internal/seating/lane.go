@@ -62,8 +62,9 @@ type wish struct {
 	carriers carriers // within reach
 	reach    carriers // any other is of no use
 	lost     carriers // within reach, but they seem not to work
-	narrowed bool     // those have been taken out of its reach
-	noUDP    bool     // its line itself has shown that
+	ruledOut carriers // its line itself has shown that they do not
+	narrowed bool     // those of either kind have been taken out of its reach
+	family   carriers // its reach, but for those and for a strict line
 	leaving  []*relay
 }
 
@@ -199,10 +200,10 @@ func (s *State) place(lane int, key Key, w wish) *home {
 		return h
 	}
 	if w.narrowed && options.fit >= maybeBlocked && !options.keepBest((*home).mayBeSound) {
-		if w.noUDP {
+		if w.lost&^w.reach == 0 {
 			return nil
 		}
-		w.reach, w.narrowed = w.reach|w.lost, false // The look that it avoids is now the likelier to work.
+		w.reach, w.narrowed = w.reach|w.lost, w.ruledOut != 0 // The look that it avoids is now the likelier to work.
 		return s.place(lane, key, w)
 	}
 	h := options.nthBest(s.draw(options.best))

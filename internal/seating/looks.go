@@ -2,18 +2,40 @@ package seating
 
 import (
 	"slices"
+	"time"
 
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
 )
 
 // A line that has lost a look makes any relay with that look worthless. So a voucher that asks to avoid one is not spent on it
 // while another can be had, and the home that it joins remembers, for when it needs a successor.
 
-// NoUDP is no carrier. Among those to avoid, it says that the client's line seems to pass no UDP, whatever became of its relay.
-const NoUDP Carrier = reach.NoUDP
+// NoUDP and NoTLS are no carriers. Among those to avoid, each says that the client's line has been seen to pass none of that look.
+const NoUDP, NoTLS Carrier = reach.NoUDP, reach.NoTLS
 
-// overUDP are the carriers that need it.
-const overUDP carriers = punched | 1<<reach.UDP | 1<<(reach.UDP|IPv6)
+// ruledOut returns the carriers that a voucher must not buy, though it has to go without.
+func (s *State) ruledOut(avoid []Carrier) (out carriers) {
+	if s.rules >= Revision5Rules && slices.Contains(avoid, NoUDP) {
+		out |= punched | inAnyFamily(reach.UDP)
+	}
+	if s.rules >= Revision5Rules && slices.Contains(avoid, NoTLS) {
+		out |= inAnyFamily(reach.TLS) | inAnyFamily(reach.TLSElsewhere) | inAnyFamily(reach.Web)
+	}
+	return out
+}
+
+// tooRare returns a retry hint if what w has not ruled out is too rare to be asked for, and otherwise 0. A voucher of some effort may
+// ask for one relay in that many, since as many cheap ones would have met such a relay by chance.
+func (s *State) tooRare(w wish, effort int) time.Duration {
+	switch {
+	case w.ruledOut == 0 || s.oneIn(max(effort, rarestCarriers), w.reach, w.family):
+		return 0
+	case s.oneIn(ladder.Effort(ladder.Top), w.reach, w.family):
+		return ladder.LongHint
+	}
+	return noRelayHint
+}
 
 // withoutLostLooks takes the carriers that w avoids out of its reach, so that its voucher waits sooner than buy one.
 // It may be only an address that was lost. So nobody waits unless some relay of another look could yet be given.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
 )
 
@@ -243,5 +244,47 @@ func TestNoRelayIsSeatedAtAPortalThatCannotSave(t *testing.T) {
 		if r, ok := n.relayOf(home); !ok || r.Portal == portals[0] || n.move(Key{}).Portal == portals[0] {
 			t.Fatal("a successor or a newcomer's relay is missing, or is one that cannot register")
 		}
+	}
+}
+
+// Bugs 4424 and 5092.
+func TestALookThatIsRuledOutIsNeverSold(t *testing.T) {
+	for lost, word := range map[Carrier]Carrier{reach.UDP: NoUDP, reach.TLS: NoTLS} {
+		for _, c := range []struct {
+			oneIn, effort int // of relays on tcp, and of the voucher
+			hint          time.Duration
+		}{{8, 1, 0}, {10, 1, ladder.LongHint}, {10, 16, 0}, {20, 16, ladder.LongHint}, {20, 64, 0}, {400, 256, noRelayHint}, {1000, 1, noRelayHint}} {
+			n := foundOn(t, 800, 8000, func(i int) Carrier {
+				if i/2%c.oneIn == 0 && c.oneIn <= 400 {
+					return reach.TCP
+				}
+				return lost
+			})
+			n.pass(n.set.Warmup)
+			from := key('i', 0)
+			for i := 0; n.homes.get(n.homeOf(from)).last().Carrier != lost; i++ {
+				from = key('i', i)
+			}
+			home, hint := n.Redeem(Redemption{Identity: key('v', 0), From: from, Effort: c.effort, Avoid: []Carrier{lost, word}})
+			r, _ := n.relayOf(home)
+			if granted := c.hint == 0; hint != c.hint || granted != (r.Carrier == reach.TCP) || granted != n.Spent(key('v', 0)) || granted != n.Left(from) {
+				t.Errorf("%+v without %d: it got carrier %d, and the hint %v", c, lost, r.Carrier, hint)
+			}
+		}
+	}
+}
+
+func TestRulingOutOneLookAndAvoidingAnotherSinglesOutNoThird(t *testing.T) {
+	n := foundOn(t, 800, 8000, func(i int) Carrier {
+		if i/2%20 == 0 {
+			return reach.TCP
+		}
+		return []Carrier{reach.UDP, reach.TLS}[i/2%2]
+	})
+	if w := n.wishOf(nil, []Carrier{reach.TLS, NoUDP}); w.carriers&only(reach.TLS) == 0 {
+		t.Error("a cheap voucher may ask for one relay in twenty")
+	}
+	if _, hint := n.Redeem(Redemption{Identity: key('v', 0), Effort: 1, Avoid: []Carrier{NoTLS, NoUDP}}); hint == 0 {
+		t.Error("a cheap voucher that rules out both has a home")
 	}
 }

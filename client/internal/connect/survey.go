@@ -86,7 +86,7 @@ func (c *Client) shunsUDP() bool {
 func (c *Client) describeLine(ctx context.Context) reach.Line {
 	stun, shunsUDP := c.surveyed(ctx), c.shunsUDP()
 	c.mu.Lock()
-	line := reach.Line{STUN: stun, NoUDP: c.cfg.Host.Sockets().DialUDP == nil || shunsUDP, Family: c.family(), Homeless: c.refusedFor(timing.Frozen)}
+	line := reach.Line{STUN: stun, NoUDP: c.cfg.Host.Sockets().DialUDP == nil, Frozen: shunsUDP, Family: c.family(), Homeless: c.refusedFor(timing.Frozen)}
 	longRefused := c.refusedFor(timing.DoubtBound)
 	c.mu.Unlock()
 	// The relays that are left may be on IPv6, though no front is. Nobody else waits for this question.

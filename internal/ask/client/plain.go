@@ -28,17 +28,8 @@ func (m *Machine) notePlain() {
 		m.offersPlain = false
 	} else if !m.offersPlain && m.plainMightHelp() {
 		relay, _ := m.paths.Record(m.accused())
-		m.offersPlain = len(relay.Attempts) > 0 && m.step.Past(relay.Since.Add(timing.Frozen)) || m.blamesTheWay() && m.waitForConsent() > 0
+		m.offersPlain = len(relay.Attempts) > 0 && m.step.Past(relay.Since.Add(timing.Frozen)) || m.blamesTheWay() && m.failures.SoldTLSAgain(m.home(), m.step.Date)
 	}
-}
-
-// waitForConsent returns how much longer the plain way is offered in place of a move, since the last has only bought TLS again.
-// Someone who has agreed pays only once that way has failed too, and then TLS is not what the border goes by.
-func (m *Machine) waitForConsent() time.Duration {
-	if m.step.WithoutTLS || !m.failures.Failing(m.step.Date) {
-		return 0
-	}
-	return m.failures.WaitIfSoldAgain(m.home(), m.step.Date)
 }
 
 // plainMightHelp reports whether the relay's address answers, and TLS gets no further. So it does if TLS does

@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -420,6 +421,12 @@ func (w *world) passOn(r *relay, need time.Time) {
 		}
 		w.observe(r.portal, asked)
 	})
+}
+
+// hasLookFor stands in for the ledger's rule on a look that a move rules out, since this world's has all its relays on one carrier.
+func (w *world) hasLookFor(a machine.Move) bool {
+	notTLS := func(r *relay) bool { return r.Contact.Carrier != uint8(kinds.TLS) }
+	return !slices.Contains(a.Log.Wish(a.From, reach.Line{}, w.now), reach.NoTLS) || slices.ContainsFunc(w.all, notTLS)
 }
 
 // redeem is the ledger's part in a move. It returns nil if the voucher has a home.

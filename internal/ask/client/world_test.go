@@ -669,7 +669,11 @@ func (w *world) move(a machine.Move) {
 	w.offered = from != record.Key{}
 	w.post(a.ID, a, w.holdMoves, func(reply func(func())) {
 		w.commit(func() {
-			if f := w.redeem(from, voucher, move); f != nil {
+			if !w.hasLookFor(a) {
+				reply(func() {
+					w.fail(a.ID, &machine.Failure{Reason: "the council has no home yet", RetryAfter: 2 * time.Second})
+				})
+			} else if f := w.redeem(from, voucher, move); f != nil {
 				reply(func() { w.fail(a.ID, f) })
 			} else {
 				reply(func() { w.adopt(a.ID) })

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -142,15 +141,10 @@ func (l Log) Wait(freezing bool, now time.Time) time.Duration {
 	return max(0, moves[len(moves)-1].at.Add(wait).Sub(now))
 }
 
-// WaitIfSoldAgain returns how much longer to stay with a home to which TLS is stopped, if the move that bought it
-// fled just that. The council then has too few of any other look, and another voucher would buy the same.
-// The wait is bounded, since a border that blocks single addresses once they have connected looks no different.
-func (l Log) WaitIfSoldAgain(h Home, now time.Time) time.Duration {
+// SoldTLSAgain reports whether TLS to a home is stopped, and the move that bought it fled just that.
+func (l Log) SoldTLSAgain(h Home, now time.Time) bool {
 	moves := l.streak(now)
-	if !h.stopsTLS() || len(moves) == 0 || !moves[len(moves)-1].fled {
-		return 0
-	}
-	return max(0, moves[len(moves)-1].at.Add(timing.DoubtBound).Sub(now))
+	return h.stopsTLS() && !h.PlainFailed && len(moves) > 0 && moves[len(moves)-1].fled
 }
 
 // grown returns baseWait multiplied by a factor so many times, up to a limit. For no times it returns firstWait.

@@ -186,7 +186,7 @@ func TestWish(t *testing.T) {
 		"twice, so udp is worth a try":   {"-1", Home{Way: TCP}, Line{STUN: Silent}, []uint8{TCP, UDP, Punched, StrictLine, NoPunch}},
 		"a new relay on tls is filtered": {"-4", Home{Way: TLS, Filtered: true}, open, []uint8{TLS, TLSElsewhere, Web}},
 		"one that worked is filtered":    {"-2 +4", Home{Way: TLS, Filtered: true}, open, []uint8{TLS, TLSElsewhere, Web, UDP, Punched}},
-		"no room is left for the least":  {"-1 -1 -4 -6", Home{Way: TCP}, Line{NoUDP: true, Family: NoIPv6}, []uint8{UDP, TCP, TLS, TLSElsewhere, Web, NoIPv6, StrictLine, NoPunch}},
+		"no room is left for the least":  {"-1 -1 -4 -6", Home{Way: TCP}, Line{Frozen: true, Family: NoIPv6}, []uint8{UDP, TCP, TLS, TLSElsewhere, Web, NoIPv6, StrictLine, NoPunch}},
 	} {
 		if got := after(c.history).Wish(c.from, c.line, start); !slices.Equal(got, c.want) {
 			t.Errorf("%s: it avoids %v, want %v", name, got, c.want)
@@ -266,11 +266,37 @@ func TestAWalletRemembersThatAMoveFledTLS(t *testing.T) {
 		if err := wire.Unmarshal(wire.Marshal(&kept), &read); err != nil || !slices.Equal(read.failures, kept.failures) {
 			t.Fatalf("it kept %+v, and read %+v: %v", kept, read, err)
 		}
-		if wait := read.WaitIfSoldAgain(stopped, start.Add(time.Minute)); wait != 4*time.Minute {
-			t.Errorf("a minute after the move it waits %v more", wait)
+		if !read.SoldTLSAgain(stopped, start.Add(time.Minute)) {
+			t.Error("it has forgotten")
 		}
-		if served, _ := read.Worked(TLS, ThawBytes+1, start); served.WaitIfSoldAgain(stopped, start) > 0 {
-			t.Error("it waits though TLS has worked since")
+		if served, _ := read.Worked(TLS, ThawBytes+1, start); served.SoldTLSAgain(stopped, start) {
+			t.Error("it rules TLS out, though TLS has worked since")
+		}
+	}
+}
+
+// Bugs 4424 and 5092.
+func TestALookIsRuledOutOnlyWhileTheLineShowsItsLoss(t *testing.T) {
+	stopped := Home{Way: TLS, Filtered: true}
+	fled := Log{}.Moved(stopped, false, start)
+	for name, c := range map[string]struct {
+		log  Log
+		from Home
+		line Line
+		want []uint8
+	}{
+		"a relay over UDP is silent":       {Log{}, Home{Way: UDP}, Line{STUN: Steady}, nil},
+		"and so is STUN":                   {Log{}, Home{Way: UDP}, Line{STUN: Silent}, []uint8{NoUDP}},
+		"and doubt is over":                {Log{}, Home{Way: UDP, Overdue: true}, Line{STUN: Silent}, nil},
+		"the machine cannot send UDP":      {Log{}, Home{Way: TCP, Overdue: true}, Line{NoUDP: true}, []uint8{NoUDP}},
+		"TLS to one relay is stopped":      {Log{}, stopped, Line{}, nil},
+		"and to the next":                  {fled, stopped, Line{}, []uint8{NoTLS}},
+		"and doubt about that one is over": {fled, Home{Way: TLS, Filtered: true, Overdue: true}, Line{}, nil},
+		"and so is its plain way":          {fled, Home{Way: TLS, Filtered: true, PlainFailed: true}, Line{}, nil},
+	} {
+		got := slices.DeleteFunc(c.log.Wish(c.from, c.line, start), func(way uint8) bool { return way != NoUDP && way != NoTLS })
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: it rules out %v, want %v", name, got, c.want)
 		}
 	}
 }

@@ -38,8 +38,11 @@ const NoIPv6 = 255
 // UnprovedIPv6 says that it has not been seen to. It buys no home on IPv6 either, but one that it joins may have a successor there.
 const UnprovedIPv6 = 252
 
-// NoUDP says that the line seems to pass no UDP. So a relay over UDP is not to be had again, even if the last one has merely died.
+// NoUDP says that the line seems to pass no UDP. The voucher then stays unspent, sooner than buy a relay over UDP.
 const NoUDP = 251
+
+// NoTLS says the same of TLS to relays.
+const NoTLS = 250
 
 // WayOf returns the way in of a relay.
 func WayOf(carrier uint8, port uint16) uint8 {

@@ -12,11 +12,16 @@ type Home struct {
 	// Filtered says that its address took connections, and no handshake got through. A border that goes by
 	// the look has to see the first bytes, while one that goes by the address need not let it connect.
 	Filtered bool
+	// PlainFailed says that its way without TLS has failed too, so that TLS is not what the border goes by.
+	PlainFailed bool
+	// Overdue says that doubt has reached its bound. A border can feign the loss of a look, so the client then rules none out for that.
+	Overdue bool
 }
 
 // A Line is what a client knows of its own, apart from what relays have shown.
 type Line struct {
-	NoUDP  bool // the machine cannot send any, or its line freezes, where udp carries the least
+	NoUDP  bool // the machine cannot send any
+	Frozen bool // its line freezes, where udp carries the least
 	STUN   STUN
 	Family uint8 // NoIPv6, UnprovedIPv6, or 0 if either family will do
 	// Homeless says that the council has long had no home for the client's wish. It then rules out only what the line has shown that it cannot use.
@@ -52,14 +57,17 @@ func (l Log) Wish(from Home, line Line, now time.Time) (avoid []uint8) {
 	if line.STUN != Steady || after.PunchingKeepsFailing(now) && !line.Homeless {
 		needs = append(needs, NoPunch)
 	}
-	if lookOf(from.Way) == UDP && (line.NoUDP || line.STUN == Silent) {
+	if line.NoUDP && line.STUN < Answered || lookOf(from.Way) == UDP && (line.Frozen || line.STUN == Silent && !from.Overdue) {
 		needs = append(needs, NoUDP)
+	}
+	if l.SoldTLSAgain(from, now) && !from.Overdue {
+		needs = append(needs, NoTLS)
 	}
 
 	if line.STUN == Silent { // That counts as one failure, and no more, since a border may drop STUN alone.
 		after.failures = append(after.current(now), failure{way: UDP, at: now, ended: true})
 	}
-	if line.NoUDP {
+	if line.NoUDP || line.Frozen {
 		avoid = append(avoid, UDP)
 	}
 	if from.stopsTLS() { // That has been seen, and the log's are guesses.
