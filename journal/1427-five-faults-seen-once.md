@@ -36,3 +36,8 @@ None came back, so all three stay unexplained. These are few runs, against fault
 | the relay that was not listed | its test, with the whole network on one core, three times | passed, in 171 to 203 s |
 | the client that vanished | the two tests that stop a client during a puzzle or an upload, once | passed. The guess that Linux killed it when the thread that had started it ended was checked too, by reading: the tests already kept such threads alive then |
 | expired registrations | `smoke`, whose leases last 10 s, on one shared core | none in 235 checks of P2 |
+
+## A hang-up does not explain the client
+
+A tester saw Linux send SIGHUP to a process group that had a stopped member and became orphaned, and guessed that the vanished client had met the same. By reading, it had not. Tests start their clients in their own group, so the signal would have ended the test too, which lived to report the loss. Under `nohup` the client ignores it, as the test does.
+The margin that was proposed against expired registrations would [break P1](4841-no-slack-at-the-end-of-a-lease.md). No test can be marked for faults whose cause is unknown.

@@ -60,6 +60,19 @@ A spent budget and a retired home still cost a voucher too.
 
 **Tests.** `internal/seating/short_test.go`, and on a whole network `internal/testbed/seats_test.go`.
 
+## More short seats, tried and undone
+
+These are moves under `nat`, where three fifths of relays go each day, with one seed. About 28,000 follow its one strike.
+
+| seats that are granted in full | moves |
+|---|---|
+| three, as shipped | 56,596 |
+| two | 44,681 |
+| one | 43,204 |
+
+The censor knew as much in each. So two would save most of what can be saved at that churn. But a home would have grants for 6 to 12 hours once it had lost two relays in 3.5 days, and not three. At the usual churn that is about 16% of homes in place of 3%, by a Poisson count, and each of those also loses its relay to a restore that loses blocks. That is a wrong answer too.
+Nor does even one end the bug: a dead relay, the one in service and a budget of four are six.
+
 ## The design that lost: a seat is vacated
 
 It is commit cbfb487a, with a whole-network test in 2c546161, and was deleted within the hour. P3's k may rise only if no censor in the threat model's tables gains.

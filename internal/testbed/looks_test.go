@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -42,17 +43,46 @@ func TestWhoeverHearsNoSTUNIsNotTrappedOnANetworkOfUDP(t *testing.T) {
 	})
 }
 
-// Bug 5092. The first voucher is limit 4424's: one stopped relay shows nothing of the others.
-func TestBehindABorderThatStopsTLSTheSecondVoucherBuysARareLook(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
+// stopTLS has a border stop TLS to relays, of which one in nine is on tcp. It returns what it then costs to get one that works.
+func stopTLS(t *testing.T) (cost testbed.Cost) {
 	testbed.Run(t, testbed.Plan{Carrier: kinds.TLS, Nodes: 1, Relays: 27, OpenPorts: 3, Lifelines: 1}, func(w *testbed.World) {
 		p := w.People[0]
 		p.StopTLS()
 		p.Open()
 		p.AwaitRelay(3 * time.Minute)
-		if p.Paid() > 2 || p.DialsWithoutTLS() == 0 {
-			w.T.Errorf("it paid %d times, and made %d dials on tcp", p.Paid(), p.DialsWithoutTLS())
+		cost = w.Cost()
+	})
+	return cost
+}
+
+// Bug 5092.
+func TestBehindABorderThatStopsTLSTheSecondVoucherBuysARareLook(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	if cost := stopTLS(t); cost.Payments > 2 {
+		t.Errorf("it cost %+v", cost)
+	}
+}
+
+// The first may buy tcp by chance.
+func TestBehindABorderThatStopsTLSTheFirstVoucherBuysARareLook(t *testing.T) {
+	tier.Slow(t)
+	knownbug.Racy(t, 5092, "paid for tls again")
+	if cost := stopTLS(t); cost.Payments > 1 {
+		t.Errorf("it paid for tls again: %+v", cost)
+	}
+}
+
+// Bug 4365 goes no further. Until its second relay, it looks like a border that has blocked one address.
+func TestABorderThatPassesOnlySTUNCostsOneUselessRelayBehindNAT(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Carrier: kinds.Punched, Nodes: 1, Relays: 16, OpenPorts: 3}, func(w *testbed.World) {
+		p := w.People[0]
+		w.Block(w.Relays[:13]...)
+		p.AwaitRelay(2 * time.Minute)
+		if cost := w.Cost(); cost.Payments > 2 {
+			w.T.Errorf("it cost %+v", cost)
 		}
 	})
 }

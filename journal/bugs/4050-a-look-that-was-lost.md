@@ -21,7 +21,7 @@ But with that mended, a starved run sold `udp` to four people again. Their home'
 | A set of avoided carriers, and no weights | Nearly every mover also says that its line may be strict, which avoids `tcp`. In the script's own case `tcp` and `udp` then tie |
 | No successor at all on an avoided look | Every mover avoids the look that it left, though mostly only the address was blocked. With no successor all pay; with that one, only those who have lost it |
 | A new relay before a standby of the lost look | Built. The property test failed at once: a home was shown a new relay while one that it knew was alive, against P5 |
-| Never sell the avoided look (4424) | On a network of one look, or whose others are all blocked, someone whose address is blocked would never move. A client with one relay cannot tell the two cases apart |
+| Never sell the avoided look (4424) | On a network of one look, or whose others are all blocked, someone whose address is blocked would never move. A client with one relay cannot tell the two cases apart. It was [later built](5092-sold-tls-again.md#the-council-keeps-the-voucher) for lines that show the loss |
 
 **Cost.** 32 bytes for each home. A mover in a lane without credit may now wait, or solve a harder puzzle, where it would have been given its old look. [4880](../4880-the-rules-of-revision-5.md) has the model's figures.
 

@@ -20,8 +20,7 @@ Models that had not written the code tested 259a0610, and read its journal and m
 
 | bugs | where |
 |---|---|
-| 4364, 4365, 4420 | Bug 2502, and [2263](../2263-avoid-a-look.md) |
-| 4368 | [2651](../2651-what-nodes-pay.md) |
+| 4420 | Bug 2502, and [2263](../2263-avoid-a-look.md) |
 | 4384 | [2302](../2302-overload-was-called-censorship.md) |
 | 4387 | The relays' protocol, section 7 |
 | 4392, 4395 | [1961](../1961-the-final-check.md) |

@@ -754,7 +754,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4416](4416-outages-far-apart.md) Outages that were far apart added up, and replaced a sound relay.
 - [4371](4371-one-leaver.md) One person who left made a sound relay say `blocked`.
 - [4202](4202-no-portal-for-minutes.md) An attached relay went on saying that it could reach no portal.
-- [4372](4372-a-missed-shard.md) A portal that missed a whole shard said `ok`.
+- [4372](4372-a-missed-shard.md) A portal or gateway that missed a whole shard said `ok`.
 - [4553](4553-notices-at-a-stop.md) A portal's clean stop dropped its newest notices.
 - [4557](4557-refusals-on-windows.md) On Windows no refusal was recognised.
 - [4762](4762-no-reserve.md) With no reserve, a dead relay's people paid for a relay that could have succeeded it.
@@ -782,8 +782,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095).
-- [5092](5092-sold-tls-again.md) Behind a border that stops TLS, people paid three times for `tls`. They now pay once and wait 5 minutes; the rest is open.
-- [5120](5120-a-starved-relay-that-does-not-say-it-drops.md) An edit of a test hid a payment to leave a starved relay. Open.
+- [5092](5092-sold-tls-again.md) Behind a border that stops TLS, people paid three times for `tls`. A look that is seen to be lost is no longer sold (also 4424). The first voucher is open (also 4365).
+- [5120](5120-a-starved-relay-that-does-not-say-it-drops.md) An edit of a test hid a payment to leave a starved relay.
+- [4361](4361-a-slow-portal-says-so.md) Portals that stayed slow gave up sound relays.
+- [4364](4364-members-ask-each-other-about-stun.md) Members that had lost their disks denied an outage of STUN.
+- [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
 - [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
