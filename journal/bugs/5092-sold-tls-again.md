@@ -14,7 +14,7 @@ Someone who has agreed to the plain way does not wait: if that fails too, the bo
 
 **Cost.** A border that blocks addresses after the connection looks the same. On a network that is mostly `tls`, someone who meets two such blocks in a row now waits 5 minutes, where they waited seconds.
 
-That left a voucher after each wait, and no way to the rare look but chance. The same cause sold `udp` to a line that had lost it and STUN too (4424): an outage of UDP of over 5 s cost three vouchers on a network that had little else.
+That left a voucher after each wait, and no way to the rare look but chance. The same cause sold `udp` to a line that had lost it and STUN too (4424): 4 minutes without UDP cost four vouchers on a network that had nothing else.
 
 ## The council keeps the voucher
 
