@@ -140,7 +140,7 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 		return false
 	}
 	k, said := open(held.Checkpoint), sound
-	if len(k.checkpoint) == 0 || k.partial {
+	if len(k.checkpoint) == 0 || k.partial || held.Doubtful {
 		said = forgetful
 	}
 	who := gatewayWitness(roster, g)

@@ -83,7 +83,7 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	roster, has, saved, keeper, remembers := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now()), t.words[who] == sound
 	w.mu.Unlock()
 	after, upTo := max(has, saved), max(has, saved)
-	if keeper {
+	if keeper || !remembers {
 		upTo = math.MaxInt64
 	}
 	if keeper && has >= saved-maxBackfill && w.Ledger.Reaches(has, saved) {
@@ -100,13 +100,18 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	if has > saved {
 		c.after = has
 	}
-	if loaded, _ := w.Ledger.Loaded(); !remembers && stretch.Last < loaded { // More may have been saved before this member started.
+	if !remembers && !w.isTip(stretch.Last) { // It may have saved more before this member started.
 		c.checkpoint = markPartial(c.checkpoint)
 	}
 	c.parcel, err = w.seal(roster, stretch)
 	w.lock().noteSent(who, len(c.parcel.Sealed))
 	w.mu.Unlock()
 	return c, err
+}
+
+// isTip reports whether this member can have given out no block after a height, even from a disk that it has lost.
+func (w *Witnesses) isTip(height int64) bool {
+	return w.Ledger.Ready() && height >= w.Ledger.Status().Height
 }
 
 func markPartial(checkpoint []byte) []byte {

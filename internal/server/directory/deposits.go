@@ -45,11 +45,10 @@ type Vault struct {
 }
 
 type box struct {
-	writing  sync.Mutex
-	original bool // see blocklog.Checkpoint; guarded by writing
-	writes   *rate.Limiter
-	held     atomic.Pointer[control.HeldDeposit]
-	seals    atomic.Bool // the member has asked for a sealed answer
+	writing sync.Mutex
+	writes  *rate.Limiter
+	held    atomic.Pointer[control.HeldDeposit]
+	seals   atomic.Bool // the member has asked for a sealed answer
 }
 
 // A savedDeposit is the content of a depositFile. Earlier programs wrote only the Deposit.
@@ -106,7 +105,8 @@ func (v *Vault) open(member uint16) (*box, error) {
 	if err != nil {
 		return nil, errors.New("the gateway cannot read its disk")
 	}
-	b := &box{original: original, writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
+	saved.Doubtful = !original
+	b := &box{writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
 	if saved.Vault == (control.VaultName{}) {
 		rand.Read(saved.Vault[:])
 	}
@@ -184,10 +184,10 @@ func (v *Vault) keep(b *box, from record.Member, d *control.SealedDeposit, signe
 	if next == held {
 		return held, nil
 	}
-	file := blocklog.Checkpoint{
-		Data:     wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}),
-		Original: b.original || isLater(&next.Deposit, held) && v.isFresh(signed),
+	if isLater(&next.Deposit, held) && v.isFresh(signed) {
+		next.Doubtful = false
 	}
+	file := blocklog.Checkpoint{Data: wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}), Original: !next.Doubtful}
 	err := v.source.disk.Try(func() error { return v.log.SaveCheckpoint(from.ID, v.file(from.ID), file) })
 	v.source.disk.Note("deposits", err)
 	if err != nil {
@@ -195,7 +195,6 @@ func (v *Vault) keep(b *box, from record.Member, d *control.SealedDeposit, signe
 		return nil, errors.New("the gateway cannot write to its disk")
 	}
 	b.held.Store(next)
-	b.original = file.Original
 	return next, nil
 }
 

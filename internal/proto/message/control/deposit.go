@@ -37,11 +37,20 @@ type VaultName [16]byte
 type HeldDeposit struct {
 	Deposit
 	Vault VaultName // zero if the gateway is too old to have one
+
+	// Only a sealed answer has the rest.
+	Doubtful bool // as in a Poll
 }
 
 func (d *HeldDeposit) Code(c *wire.Codec) {
 	if d.Deposit.Code(c); c.More() {
 		c.Fixed(d.Vault[:])
+	}
+}
+
+func (d *HeldDeposit) inFull(c *wire.Codec) {
+	if d.Code(c); c.More() {
+		c.Bool(&d.Doubtful)
 	}
 }
 
@@ -85,7 +94,7 @@ func (s *SealedHeld) Code(c *wire.Codec) {
 
 // Seal returns the answer for a member that has given a key.
 func (d *HeldDeposit) Seal(network record.Hash, to record.BoxKey) (*SealedHeld, error) {
-	sealed, _, err := to.Seal(network, "deposit", wire.Marshal(d))
+	sealed, _, err := to.Seal(network, "deposit", wire.Marshal(wire.Func(d.inFull)))
 	return &SealedHeld{sealed: sealed}, err
 }
 
@@ -96,7 +105,7 @@ func (s *SealedHeld) Open(network record.Hash, box record.Box) (held HeldDeposit
 	}
 	plain, _, err := box.Open(network, "deposit", s.sealed)
 	if err == nil {
-		err = wire.UnmarshalPrefix(plain, &held)
+		err = wire.UnmarshalPrefix(plain, wire.Func(held.inFull))
 	}
 	return held, err
 }
