@@ -78,13 +78,21 @@ func keyOf(front record.Gateway) string {
 	return front.ServerName() + " " + front.DialAddr() + " " + front.URL
 }
 
-func (r *Reserve) swapsFile() string { return filepath.Join(r.cfg.Dir, "data", "replaced.json") }
+// swapsName lies beside the reserve, and is backed up with it. Revision 4 kept it in "data", which operators may empty.
+const swapsName = "replaced.json"
+
+func (r *Reserve) swapsFile() string { return filepath.Join(r.cfg.Dir, swapsName) }
 
 // OpenReserve puts the gateway's fronts in use. It fails only if it cannot read which domains it has given out.
 func OpenReserve(cfg ReserveConfig) (*Reserve, error) {
 	cfg.Pace = cmp.Or(cfg.Pace, DefaultPace)
 	r := &Reserve{cfg: cfg, refused: map[string]time.Time{}}
 	saved, err := os.ReadFile(r.swapsFile())
+	if earlier := filepath.Join(cfg.Dir, "data", swapsName); errors.Is(err, os.ErrNotExist) {
+		if saved, err = os.ReadFile(earlier); err == nil {
+			_ = host.WriteFile(r.swapsFile(), saved, 0o600) // or else at the next start
+		}
+	}
 	if err == nil {
 		err = json.Unmarshal(saved, &r.swaps)
 	}
@@ -199,7 +207,7 @@ func (r *Reserve) followFile(domains []record.Gateway, whole bool) error {
 // save makes swaps durable, and only then puts them in use.
 func (r *Reserve) save(next swaps) error {
 	text, _ := json.Marshal(next)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(r.swapsFile()), 0o700), host.WriteFile(r.swapsFile(), text, 0o600)); err != nil {
+	if err := host.WriteFile(r.swapsFile(), text, 0o600); err != nil {
 		return fmt.Errorf("saving which fronts it has replaced: %w", err)
 	}
 	r.swaps = next

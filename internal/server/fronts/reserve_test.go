@@ -202,7 +202,7 @@ func TestADomainThatLeadsElsewhereIsNotGivenOut(t *testing.T) {
 		s.want("once a is blocked", "c b")
 		s.wantWarning("line 2")
 		s.wantWarning("1 domains of its reserve do not lead")
-		s.write("data/replaced.json", "{")
+		s.write(swapsName, "{")
 		if _, err := OpenReserve(s.cfg); err == nil {
 			t.Error("it would go back to the blocked front in silence")
 		}
@@ -263,12 +263,17 @@ func TestNoDomainIsSpentThatCannotBePublished(t *testing.T) {
 	})
 }
 
-func TestALostDiskBringsNoBlockedDomainBack(t *testing.T) {
-	knownbug.Open(t, 2426, "the fronts are [a b]")
+// Bug 2426.
+func TestLostDataBringsNoBlockedDomainBack(t *testing.T) {
 	fakeclock.Run(t, func(t *testing.T) {
 		s := newSite(t, threeDomains)
 		s.report(20, 1, 0)
 		s.want("once a is blocked", "c b")
+		s.stop()
+		s.check(os.MkdirAll(filepath.Join(s.cfg.Dir, "data"), 0o700))
+		s.check(os.Rename(filepath.Join(s.cfg.Dir, swapsName), filepath.Join(s.cfg.Dir, "data", swapsName)))
+		s.start()
+		s.want("with the file where revision 4 kept it", "c b")
 		s.stop()
 		s.check(os.RemoveAll(filepath.Join(s.cfg.Dir, "data")))
 		s.start()
