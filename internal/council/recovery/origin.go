@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/server/directory"
 )
 
@@ -162,7 +163,7 @@ func OpenBackup(path string, n *record.Network) (*Backup, error) {
 
 // origin makes an origin file, with all that the council has published since.
 func (b *Backup) origin(n *record.Network, published []*placement.Table, drafts []placement.Draft) ([]byte, *recipe, error) {
-	origin, r, err := originFrom(b.extract, n, published, drafts)
+	origin, r, err := originFrom(b.extract, n, published, drafts, b.loss != nil)
 	proof := wire.Marshal(proofOf(b.extract, (*placement.Drafts)(&drafts)))
 	file := slices.Concat(origin, proof, binary.BigEndian.AppendUint64(nil, uint64(len(proof))), []byte(proofMark))
 	if b.loss == nil {
@@ -204,7 +205,7 @@ func readOrigin(path string, n *record.Network, published []*placement.Table, dr
 	if claimed.Network().Roster().Hash() == n.Roster().Hash() {
 		n = claimed.Network() // Members may hold different signatures for an amendment that passed outside the ledger.
 	}
-	own, r, err := originFrom(x, n, certified, drafted)
+	own, r, err := originFrom(x, n, certified, drafted, !claimsWhole(file))
 	if err == nil && !bytes.Equal(own, origin) {
 		err = errors.New("it is not what its backup gives: trust neither it nor whoever made it")
 	}
@@ -221,7 +222,7 @@ func ReadUncheckedOrigin(path string, n *record.Network, published []*placement.
 	if err != nil {
 		return nil, err
 	}
-	return new(recipe).recall(s, n, published, drafts)
+	return (&recipe{upgrade: true}).recall(s, n, published, drafts)
 }
 
 // readOriginFile returns a file and its state, if that has all that the council has published.
@@ -235,6 +236,9 @@ func readOriginFile(path string, n *record.Network, published []*placement.Table
 	if err != nil {
 		return nil, nil, err
 	}
+	if !claimsWhole(file) && !s.Follows(seating.Revision5Rules) {
+		return nil, nil, errors.New("an earlier hopscotchd has made it, whose rules are not safe after a loss: have a new one made from the copy")
+	}
 	// A gateway may have gained a directory since the file was made. Its draft will do, since the new era signs the same one.
 	published = slices.DeleteFunc(slices.Clone(published), func(t *placement.Table) bool {
 		return slices.ContainsFunc(s.Drafts(), func(draft *placement.Table) bool { return draft.Header().Same(t.Header()) })
@@ -246,12 +250,12 @@ func readOriginFile(path string, n *record.Network, published []*placement.Table
 	return file, s, err
 }
 
-func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Table, drafts []placement.Draft) ([]byte, *recipe, error) {
+func originFrom(x *ledger.Extract, n *record.Network, published []*placement.Table, drafts []placement.Draft, lossy bool) ([]byte, *recipe, error) {
 	s, err := stateAfter(x, n)
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &recipe{chain: x.Chain, height: uint64(x.Height())}
+	r := &recipe{chain: x.Chain, height: uint64(x.Height()), upgrade: lossy}
 	origin, err := r.recall(s, n, published, drafts)
 	return origin, r, err
 }

@@ -36,6 +36,7 @@ type recipe struct {
 	rosters []record.Roster // as they were then signed: members may hold different signatures for one that passed outside the ledger
 	issued  []placement.Directory
 	drafts  []placement.Draft
+	upgrade bool // to the present rules, as for every restore that may have lost something
 }
 
 func (r *recipe) Code(c *wire.Codec) {
@@ -45,6 +46,7 @@ func (r *recipe) Code(c *wire.Codec) {
 	wire.List(c, &r.rosters, record.MaxRosters)
 	wire.List(c, &r.issued, directory.MaxRecalled)
 	wire.List(c, &r.drafts, directory.MaxRecalled)
+	c.Bool(&r.upgrade)
 }
 
 // recall turns a backup's state into an origin, and notes what that took.
@@ -66,6 +68,9 @@ func (r *recipe) recall(s *state.State, n *record.Network, published []*placemen
 		} else if lacked {
 			r.drafts = append(r.drafts, draft)
 		}
+	}
+	if r.upgrade {
+		s.UpgradeForLoss()
 	}
 	var origin bytes.Buffer
 	err := s.Save(&origin)
@@ -180,7 +185,7 @@ func (l *logs) cook(r *recipe, x *ledger.Extract, e era) []byte {
 	if err != nil {
 		return nil
 	}
-	var made recipe
+	made := recipe{upgrade: r.upgrade}
 	origin, err := made.recall(s, known, tables, r.drafts)
 	if err != nil || made.origin != e.first.Origin {
 		return nil

@@ -52,6 +52,15 @@ func (s *State) Recall(published *record.Network, tables []*placement.Table, dra
 	return lacked, nil
 }
 
+// UpgradeForLoss gives an origin the rules under which an era can safely begin without all of the last. Earlier ones can give a
+// seat to two relays. Nobody need be waited for: a member that does not know these cannot load the origin, and so takes no part.
+func (s *State) UpgradeForLoss() {
+	if !s.Follows(seating.Revision5Rules) {
+		s.seating.Upgrade(seating.Revision5Rules)
+		s.progress.Pledged = nil
+	}
+}
+
 // Tables returns the directories that are issued and not long past, in no order.
 func (s *State) Tables() (tables []*placement.Table) {
 	for epoch := range s.directories {
@@ -113,7 +122,7 @@ var unreported = time.UnixMilli(0)
 
 // forgetClocks keeps the time at the backup's until resume.
 func (s *State) forgetClocks() {
-	if !s.Follows(seating.Revision5Rules) {
+	if !s.Follows(seating.Revision5Rules) { // An earlier program has declared the era.
 		return
 	}
 	s.resuming = true

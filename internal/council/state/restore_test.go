@@ -16,7 +16,10 @@ import (
 // rewound returns a council that has gone on to epoch 4 and admitted more nodes,
 // and a copy of it from epoch 0 that has just been restored.
 func rewound(t *testing.T, amend bool) (lost, restored *table) {
-	lost = openCouncil(t, 4)
+	return rewind(openCouncil(t, 4), amend)
+}
+
+func rewind(lost *table, amend bool) (_, restored *table) {
 	restored = lost.copied()
 	if amend {
 		lost.settle(lost.replaceFirst(), 2, 3, 4)
@@ -37,6 +40,7 @@ func (x *table) beginEra(lost *table, epochs ...uint32) {
 		tables = append(tables, lost.Table(epoch))
 	}
 	must(x.Recall(lost.network, tables))
+	x.UpgradeForLoss()
 	if must(x.copied().Recall(lost.network, tables)) {
 		x.t.Error("the origin still lacks something")
 	}
@@ -172,8 +176,18 @@ func TestAnEarlyDateVoidsNoRecalledDirectory(t *testing.T) {
 
 // Bug 2250: each epoch that the time passes through renews seats, which the lost history may have given again.
 func TestALiarCannotLeadARestoredTimeUpInSteps(t *testing.T) {
+	for name, council := range map[string]func(*testing.T) *table{
+		"the present rules":   func(t *testing.T) *table { return openCouncil(t, 4) },
+		"those of revision 4": func(t *testing.T) *table { return councilFor(t, 4, 4) },
+		"the first":           func(t *testing.T) *table { return earlierCouncil(t, 4) },
+	} {
+		t.Run(name, func(t *testing.T) { lieAboutTheTime(t, council) })
+	}
+}
+
+func lieAboutTheTime(t *testing.T, council func(*testing.T) *table) {
 	for _, lie := range []uint32{1, 3, 1000} {
-		lost, x := rewound(t, false)
+		lost, x := rewind(council(t), false)
 		x.beginEra(lost)
 		backup := x.Now()
 		for _, id := range []int{1, 4, 2, 4, 3, 4} {
