@@ -17,7 +17,7 @@ import (
 	"example.com/hopscotch/internal/council/recovery"
 )
 
-// pruneLogs removes the blocks that portals and gateways keep, as happens once a backup is too old.
+// pruneLogs removes the blocks that portals and gateways keep.
 func (n *network) pruneLogs() {
 	for _, m := range n.all("portal", "gateway") {
 		files, _ := filepath.Glob(filepath.Join(m.Dir, "data", "blocks", "*", "*"))
@@ -129,6 +129,18 @@ func TestOneServerWithACopyOfItsLogLosesNothing(t *testing.T) {
 	s.remembers(s.walletOf(friend).Identity)
 	s.browse(s.unableToSolve(unused))
 	s.says(s.unableToSolve(used), "This invitation has already been used")
+}
+
+// Bug 4703. To read a pipe that nobody writes to hangs, as a mount does whose server is gone.
+func TestALogCopyThatHangsDoesNotOutlastItsLink(t *testing.T) {
+	s := startOneServer(t)
+	council, hung := s.all("council")[0], t.TempDir()
+	link := filepath.Join(council.Dir, recovery.LogCopyLink)
+	check(t, errors.Join(syscall.Mkfifo(filepath.Join(hung, "network.json"), 0o600), os.Symlink(hung, link)))
+	eventually(t, "it says that the folder hangs", func() error { return contains([]byte(healthOf(council)), "has not finished a write") })
+	check(t, errors.Join(os.Symlink(t.TempDir(), link+".new"), os.Rename(link+".new", link)))
+	s.healthy(council)
+	s.redeem(s.errands(), s.buyVoucher(), nil)
 }
 
 // The backup is the one that an operator takes just before the upgrade. The blocks that follow it change the rules.

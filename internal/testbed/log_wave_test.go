@@ -3,11 +3,13 @@ package testbed_test
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -32,8 +34,9 @@ func (p *padded) Code(c *wire.Codec) {
 
 // fillLedger has the blocks grow as in such a wave, until the server that it returns is stopped.
 func fillLedger(w *testbed.World) *testbed.Server {
+	n := w.Network()
+	check(w, recovery.AddBackupRosters(filepath.Join(w.Members[0].Dir(), "data"), n))
 	filler := w.NewServers("filler", 1, func(ctx context.Context, p testbed.Process) error {
-		n := w.Network()
 		client, member := rpc.NewClient(n, rpc.PoolConfig{Dial: p.Host.Dial}), n.Roster().Members[0].Peer
 		defer client.Close()
 		var reports sync.WaitGroup

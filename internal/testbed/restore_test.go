@@ -16,7 +16,6 @@ import (
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/council/recovery"
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -208,23 +207,6 @@ func TestARestoreThatLacksABlockVoidsTheVouchers(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The witnesses have dropped their oldest files for room, and have all the rest.
-func TestABackupThatIsOlderThanTheLogsLosesNothing(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
-	knownbug.Open(t, 4406, "no log has block")
-	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
-		backup := w.Members[0].BackUp()
-		join(w)
-		for _, s := range slices.Concat(w.Portals, w.Gateways) {
-			eachLogFile(w, s, func(path string, _ []byte) { os.Remove(path) })
-		}
-		join(w)
-		loseCouncil(w)
-		restoreAll(w, backup, nothingLost)
-	})
 }
 
 func TestARestoreWaitsForPortalsThatMayHaveMore(t *testing.T) {

@@ -118,14 +118,7 @@ func (x *Extract) Code(c *wire.Codec) {
 
 // isSealed reports whether so many of these members signed the snapshot that one must be honest.
 func (x *Extract) isSealed(members []Key) bool {
-	message := sealed(x.Chain, snapshot{int64(x.height), int64(len(x.snapshot)), fmt.Sprintf("%x", sha256.Sum256(x.snapshot))})
-	signers := map[Key]bool{}
-	for _, s := range x.seals {
-		if slices.Contains(members, s.By) && ed25519.Verify(s.By[:], message, s.Signature) {
-			signers[s.By] = true
-		}
-	}
-	return len(signers) >= witnesses(len(members))
+	return (&Label{x.Chain, snapshot{int64(x.height), int64(len(x.snapshot)), fmt.Sprintf("%x", sha256.Sum256(x.snapshot))}, x.seals}).IsSealed(members)
 }
 
 // isVouched is isSealed for a block.

@@ -25,7 +25,7 @@ func BenchmarkAWavesBlock(b *testing.B) {
 		b.ReportMetric(float64(len(parcel.Sealed))/moves, "B/move")
 	})
 	b.Run("the witness syncs it", func(b *testing.B) {
-		log := blocklog.Open(b.TempDir())
+		log := blocklog.Open(b.TempDir(), func() *record.Roster { return &record.Roster{Members: make([]record.Member, 1)} })
 		for b.Loop() {
 			parcel.First++
 			if err := log.Append(1, 0, parcel); err != nil {

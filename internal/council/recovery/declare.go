@@ -2,6 +2,7 @@
 //
 //   - tally.go, witnesses.go: how many portals and gateways must save a checkpoint, and be heard after a restart
 //   - keepers.go, parcels.go, logcopy.go, unlinked.go: who is given the blocks to keep, and how they are sealed
+//   - snapshots.go: what they are given in place of old blocks, and how a restore reads it
 //   - deposits.go, drafts.go, amendment.go: what gateways save before a member signs it
 //   - recall.go: the drafts that portals save, and a restore must hear of
 //   - operator.go: the steps of an operator's command

@@ -102,7 +102,7 @@ func (w *Witnesses) dueAt(g record.Gateway, roster *record.Roster) (*control.Sea
 		return d, nil
 	}
 	d.Roster, d.Era, d.Height, d.Checkpoint, d.After = min(d.Roster, own.Version), c.era, uint64(c.height), c.checkpoint, uint64(c.after)
-	if len(c.parcel.Sealed) == 0 {
+	if len(c.parcel.Sealed) == 0 && c.parcel.Piece == nil {
 		return d, nil
 	}
 	d.Parcel, d.Seen = c.parcel.Hash(), max(last.height, 1)
@@ -144,7 +144,8 @@ func (w *Witnesses) deposit(ctx context.Context, client *gatewayhttp.Client, g r
 		said = forgetful
 	}
 	who := gatewayWitness(roster, g)
-	w.lock().vaults[who] = held.Vault
+	t := w.lock()
+	t.vaults[who], t.wants[who] = held.Vault, held.Wants
 	w.mu.Unlock()
 	w.take(who, roster, k.checkpoint, reply.Roster, said)
 

@@ -81,6 +81,7 @@ type consignment struct {
 func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	t := w.lock()
 	roster, has, saved, keeper, remembers := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now()), t.words[who] == sound
+	want := t.wants[who]
 	w.mu.Unlock()
 	after, upTo := max(has, saved), max(has, saved)
 	if keeper || !remembers {
@@ -104,7 +105,14 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 		c.checkpoint = markPartial(c.checkpoint)
 	}
 	c.parcel, err = w.seal(roster, stretch)
-	w.lock().noteSent(who, len(c.parcel.Sealed))
+	size := len(c.parcel.Sealed)
+	if stretch.Last > has { // Otherwise it saves nothing.
+		c.parcel.Piece = w.piece(roster, want)
+	}
+	if c.parcel.Piece != nil {
+		size += len(c.parcel.Piece.Sealed)
+	}
+	w.lock().noteSent(who, size)
 	w.mu.Unlock()
 	return c, err
 }

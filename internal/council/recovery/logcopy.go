@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"example.com/hopscotch/internal/host"
@@ -37,10 +38,34 @@ var (
 )
 
 type logCopy struct {
-	wanted atomic.Bool // the link is there
-	near   atomic.Bool // it leads to the member's own disk
-	disk   host.Faults
-	shown  atomic.Bool // the ledger has seen its checkpoint
+	linked  atomic.Pointer[copyFolder] // nil without the link
+	folders sync.Map                   // by its path, each *copyFolder that has been used
+	near    atomic.Bool                // it leads to the member's own disk
+	shown   atomic.Bool                // the ledger has seen its checkpoint
+}
+
+// A copyFolder is where the link leads, or once led. It is used by its own path, so that a write which hangs neither holds up another folder nor ends in it.
+type copyFolder struct {
+	path string
+	log  *blocklog.Log
+	disk host.Faults
+}
+
+// folderAt returns the one that a link in the member's directory names.
+func (w *Witnesses) folderAt(target string) *copyFolder {
+	if !filepath.IsAbs(target) {
+		dir, _ := filepath.EvalSymlinks(w.Dir) // as ".." in a link is read
+		target = filepath.Join(cmp.Or(dir, w.Dir), target)
+	}
+	target = filepath.Clean(target)
+	found, _ := w.copy.folders.LoadOrStore(target, &copyFolder{path: target, log: blocklog.Open(target, w.Network.Roster)})
+	return found.(*copyFolder)
+}
+
+// try makes a change to the folder, and gives up if that hangs, or ctx ends.
+func (f *copyFolder) try(ctx context.Context, change func() error) error {
+	defer context.AfterFunc(ctx, f.disk.GiveUp)()
+	return f.disk.Try(change)
 }
 
 // checkDisk fails if the link leads to the member's own disk, and the same link once led to another. To write under an empty
@@ -74,7 +99,7 @@ func IsLone(r *record.Roster) bool { return len(r.Members) == 1 && len(witnesses
 // LogIsElsewhere returns nil if the member keeps a copy of its log on another disk.
 func (w *Witnesses) LogIsElsewhere() error {
 	switch {
-	case !w.copy.wanted.Load():
+	case w.copy.linked.Load() == nil:
 		return ErrNoLogCopy
 	case w.copy.near.Load():
 		return errLogCopyIsNear
@@ -87,20 +112,19 @@ func AddLogCopyRosters(dir string, n *record.Network) error {
 	return addRosters(filepath.Join(dir, LogCopyLink, copyRostersFile), n)
 }
 
-func copyCheckpoint(dir string, member uint16) string {
-	return filepath.Join(dir, LogCopyLink, fmt.Sprintf(copyCheckpointFile, member))
+func copyCheckpoint(folder string, member uint16) string {
+	return filepath.Join(folder, fmt.Sprintf(copyCheckpointFile, member))
 }
 
-// logCopyReader returns the copy of the member in dir. Its reads fail if the link leads nowhere, or if the rosters there, which may show a later era, cannot be read.
-func logCopyReader(dir string, n *record.Network) blocklog.Reader {
-	folder := filepath.Join(dir, LogCopyLink)
-	log := blocklog.Open(folder)
+// logCopyReader returns the copy in a folder. Its reads fail if that is not there, or if the rosters there, which may show a later era, cannot be read.
+func logCopyReader(folder string, n *record.Network) blocklog.Reader {
+	log := blocklog.Open(folder, n.Roster)
 	return blocklog.Reader{Network: n, Log: log, Checkpoint: func(member uint16) (blocklog.Checkpoint, error) {
 		_, err := os.Stat(folder)
-		if err := errors.Join(err, AddLogCopyRosters(dir, n)); err != nil {
+		if err := errors.Join(err, addRosters(filepath.Join(folder, copyRostersFile), n)); err != nil {
 			return blocklog.Checkpoint{}, err
 		}
-		return log.ReadCheckpoint(member, copyCheckpoint(dir, member))
+		return log.ReadCheckpoint(member, copyCheckpoint(folder, member))
 	}}
 }
 
@@ -123,11 +147,11 @@ func copyProvenance(t testimony, stamped bool, from, end mark) provenance {
 
 // showLogCopy gives the member the copy's rosters and checkpoint, by which it finds out if the whole server
 // has gone back. It returns the height up to which the copy has this member's blocks.
-func (w *Witnesses) showLogCopy() (int64, error) {
+func (w *Witnesses) showLogCopy(ctx context.Context, f *copyFolder) (int64, error) {
 	self, _ := w.Network.Roster().MemberByKey(w.Signer.Key())
 	read := make(chan blocklog.Checkpoint, 1)
-	err := w.copy.disk.Try(func() error {
-		checkpoint, err := logCopyReader(w.Dir, w.Network).Checkpoint(self.ID)
+	err := f.try(ctx, func() error {
+		checkpoint, err := logCopyReader(f.path, w.Network).Checkpoint(self.ID)
 		read <- checkpoint
 		if err != nil {
 			return err
@@ -144,22 +168,19 @@ func (w *Witnesses) showLogCopy() (int64, error) {
 
 // awaitsLogCopy returns an error while a member that has started has not read its copy.
 func (w *Witnesses) awaitsLogCopy() error {
-	if w.copy.wanted.Load() && !w.copy.shown.Load() {
-		return fmt.Errorf("this member waits to read %s, which may show that its disk is old. Mend that, or remove the link: %w", LogCopyLink, cmp.Or(w.copy.disk.Check(), errors.New("it is being read")))
+	if f := w.copy.linked.Load(); f != nil && !w.copy.shown.Load() {
+		return fmt.Errorf("this member waits to read %s, which may show that its disk is old. Mend that, or remove the link: %w", LogCopyLink, cmp.Or(f.disk.Check(), errors.New("it is being read")))
 	}
 	return nil
 }
 
 // keepLogCopy runs until ctx ends.
 func (w *Witnesses) keepLogCopy(ctx context.Context) {
-	defer context.AfterFunc(ctx, w.copy.disk.GiveUp)()
-	log := blocklog.OpenOnlyCopy(filepath.Join(w.Dir, LogCopyLink))
 	for {
 		news, wait := w.news.Next(), calmInterval
-		w.noteLink()
-		if w.copy.wanted.Load() {
-			more, err := w.copyLog(log)
-			w.copy.disk.Note(LogCopyLink, err)
+		if f := w.noteLink(); f != nil {
+			more, err := w.copyLog(ctx, f)
+			f.disk.Note(LogCopyLink, err)
 			if more {
 				wait = 0
 			}
@@ -170,20 +191,24 @@ func (w *Witnesses) keepLogCopy(ctx context.Context) {
 	}
 }
 
-// noteLink looks for the link. Whatever was saved without it may have been told.
-func (w *Witnesses) noteLink() {
-	linked := HasLogCopy(w.Dir)
+// noteLink returns the folder to which the link leads, or nil. Whatever was saved without one may have been told.
+func (w *Witnesses) noteLink() (f *copyFolder) {
+	if HasLogCopy(w.Dir) {
+		target, _ := os.Readlink(filepath.Join(w.Dir, LogCopyLink)) // A folder in its place has none.
+		f = w.folderAt(cmp.Or(target, LogCopyLink))
+	}
 	t := w.lock()
 	defer w.mu.Unlock()
-	if was := w.copy.wanted.Swap(linked); !was {
+	if w.copy.linked.Swap(f) == nil {
 		t.uncopied = t.saved
 	}
+	return f
 }
 
-// copyLog adds what the copy lacks, and reports whether it did add some. It reads the copy each time, since the link may lead to another.
-func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
+// copyLog adds what the copy lacks, and reports whether it did add some. It reads the copy each time, since another disk may have been mounted there.
+func (w *Witnesses) copyLog(ctx context.Context, f *copyFolder) (added bool, _ error) {
 	roster := w.Network.Roster()
-	has, err := w.showLogCopy()
+	has, err := w.showLogCopy(ctx, f)
 	self, listed := roster.MemberByKey(w.Signer.Key())
 	if err != nil || !listed || !w.Ledger.Ready() {
 		return false, err
@@ -202,15 +227,16 @@ func (w *Witnesses) copyLog(log *blocklog.Log) (added bool, _ error) {
 		stretch.Checkpoint = markPartial(stretch.Checkpoint)
 	}
 	w.mu.Unlock()
-	folder, rosters := filepath.Join(w.Dir, LogCopyLink), w.Network.File()
-	err = w.copy.disk.Try(func() error {
-		if err := writeIfChanged(filepath.Join(folder, copyRostersFile), rosters); err != nil || stretch.Last <= has {
+	rosters := w.Network.File()
+	err = f.try(ctx, func() error {
+		if err := writeIfChanged(filepath.Join(f.path, copyRostersFile), rosters); err != nil || stretch.Last <= has {
 			return err
 		}
-		if err := log.Append(self.ID, roster.Era, parcel); err != nil {
+		parcel.Piece = w.piece(roster, f.log.Wants(self.ID))
+		if err := f.log.Append(self.ID, roster.Era, parcel); err != nil {
 			return err
 		}
-		return log.SaveCheckpoint(self.ID, copyCheckpoint(w.Dir, self.ID), blocklog.Checkpoint{Data: stretch.Checkpoint, Original: true})
+		return f.log.SaveCheckpoint(self.ID, copyCheckpoint(f.path, self.ID), blocklog.Checkpoint{Data: stretch.Checkpoint, Original: true})
 	})
 	if err != nil {
 		return false, err

@@ -185,16 +185,32 @@ func (r *Restore) gather(ctx context.Context, f *findings) (err error) {
 	if b == nil {
 		return nil
 	}
-	x, s, added, err := f.logs.follow(ctx, b.extract)
-	if err != nil {
+	if err := r.extend(ctx, f.logs, b, b.extract); err != nil {
 		return err
 	}
-	b.extract, b.added, b.until = x, b.added+added, s.Now()
-	_ = n.Extend(s.Network().Rosters(0)...) // or else Recall says so
-	b.loss = r.prove(f.logs, x, s, b.from)
+	for offer := range f.logs.snapshots(ctx, b) {
+		if x := offer.fetch(ctx); x != nil {
+			fmt.Fprintf(r.Out, "The logs do not reach back to the backup, but %v has a snapshot from block %d.\n", offer.source, x.Height())
+			if err := r.extend(ctx, f.logs, b, x); err != nil {
+				return err
+			}
+		}
+	}
 	if b.loss != nil && b.damage != nil {
 		b.loss = fmt.Errorf("%w\nThe backup is damaged, so try another copy: %w", b.loss, b.damage)
 	}
+	return nil
+}
+
+// extend brings a backup to the end of all that the logs have after an extract.
+func (r *Restore) extend(ctx context.Context, l *logs, b *Backup, from *ledger.Extract) error {
+	x, s, added, err := l.follow(ctx, from)
+	if err != nil {
+		return err
+	}
+	b.extract, b.added, b.until, b.end = x, b.added+added, s.Now(), mark{s.Network().Roster().Era, x.Height()}
+	_ = l.network.Extend(s.Network().Rosters(0)...) // or else Recall says so
+	b.loss = r.prove(l, x, s, b.from)
 	return nil
 }
 

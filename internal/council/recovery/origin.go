@@ -143,6 +143,7 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 type Backup struct {
 	extract *ledger.Extract
 	from    mark      // to which the copy had come
+	end     mark      // and the extract has
 	damage  error     // see ledger.Copy
 	added   int64     // blocks
 	until   time.Time // the council's time at the last

@@ -67,7 +67,7 @@ func around(files []*file, block control.LogFile, wide bool) iter.Seq[*file] {
 // It begins with whichever volume has been quickest, so one that gives little, or slowly, is soon left.
 func (l *logs) search(ctx context.Context, volumes []*volume, block control.LogFile, wide bool, take ledger.Offer, found func() (blocks int64)) bool {
 	key := &opener{network: l.network.ID(), box: l.seed.Box()}
-	slices.SortStableFunc(volumes, func(a, b *volume) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortStableFunc(volumes, byCost)
 	for _, v := range volumes {
 		for f := range around(v.list(ctx, block), block, wide) {
 			if v.silent = v.silent || wide && v.wasted > fileWait; v.silent {
@@ -77,7 +77,7 @@ func (l *logs) search(ctx context.Context, volumes []*volume, block control.LogF
 				continue
 			}
 			began := time.Now()
-			data := v.download(ctx, f.name)
+			data := v.download(ctx, f.name, 0)
 			took := time.Since(began)
 			f.unpack(data, key, take)
 			blocks := found()
@@ -90,6 +90,8 @@ func (l *logs) search(ctx context.Context, volumes []*volume, block control.LogF
 	}
 	return false
 }
+
+func byCost(a, b *volume) int { return cmp.Compare(a.cost, b.cost) }
 
 // unpack gives take each parcel that opens, and notes what they had.
 func (f *file) unpack(data []byte, key *opener, take ledger.Offer) {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -59,7 +60,7 @@ type volume struct {
 func openLogs(ctx context.Context, dir string, seed record.Seed, n *record.Network, gateways map[record.Gateway]blocklog.Asker) *logs {
 	l, roster := &logs{dir: dir, seed: seed, network: n}, n.Roster()
 	if HasLogCopy(dir) {
-		own := logCopyReader(dir, n)
+		own := logCopyReader(filepath.Join(dir, LogCopyLink), n)
 		l.shelves = append(l.shelves, &shelf{source: theCopy, page: control.MaxPage, read: func(_ context.Context, q control.AskLog) (*control.LogPage, error) {
 			return own.Log.Read(&q, own.Checkpoint), nil
 		}})
@@ -164,12 +165,12 @@ func (v *volume) ask(ctx context.Context, name control.LogFile, offset int) *con
 	return page
 }
 
-// download returns as much of a file as it can read.
-func (v *volume) download(ctx context.Context, name control.LogFile) (data []byte) {
+// download returns as much of a file from an offset as it can read, up to about the most that one of blocks has.
+func (v *volume) download(ctx context.Context, name control.LogFile, from int) (data []byte) {
 	ctx, cancel := context.WithTimeout(ctx, fileWait)
 	defer cancel()
 	for len(data) < blocklog.MaxFile {
-		page := v.ask(ctx, name, len(data))
+		page := v.ask(ctx, name, from+len(data))
 		if page == nil {
 			break
 		}

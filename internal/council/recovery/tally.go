@@ -83,6 +83,7 @@ type tally struct {
 	recalls   map[witness]word              // of portals, as to drafts
 	heights   map[witness]int64             // of the member's own block whose checkpoint each last showed
 	vaults    map[witness]control.VaultName // by which gateways last answered
+	wants     map[witness]*control.Place    // of a snapshot
 	applied   int64                         // by the member
 	saved     int64                         // the highest that a quorum have had
 	wanted    int64                         // the highest that anything waits for
@@ -99,7 +100,7 @@ func (t *tally) follow(r *record.Roster) {
 		return
 	}
 	if t.roster == nil || !t.roster.SameEra(r) {
-		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, keepers: keepers{}}
+		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, wants: map[witness]*control.Place{}, keepers: keepers{}}
 	}
 	t.roster, t.witnesses, t.ceiling = r, witnessesOf(r), math.MaxInt64
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"path/filepath"
 	"slices"
@@ -87,8 +88,12 @@ type mark struct {
 	height int64
 }
 
+func (m mark) compare(o mark) int {
+	return cmp.Or(cmp.Compare(m.era, o.era), cmp.Compare(m.height, o.height))
+}
+
 func (m mark) isBefore(t testimony) bool {
-	return t.position >= onChain && (m.era < t.era || m.era == t.era && m.height < t.height)
+	return t.position >= onChain && m.compare(mark{t.era, t.height}) < 0
 }
 
 // weigh sets every checkpoint that has been heard against an extract, whose last state is s.

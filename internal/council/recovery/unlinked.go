@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,12 +27,11 @@ func notedFolders(dir string) (folders []string, _ error) {
 
 // followLink runs until ctx ends. A member that is not serving withdraws nothing: it may be waiting for a restore from that very folder.
 func (w *Witnesses) followLink(ctx context.Context) {
-	var disk host.Faults // of its own, since a folder is often given up because it hangs
-	defer context.AfterFunc(ctx, disk.GiveUp)()
 	for more := true; more; more = host.Sleep(ctx, calmInterval) {
 		self, listed := w.Network.Roster().MemberByKey(w.Signer.Key())
-		withdrawn := func(folder string) bool {
-			return listed && w.Ledger.Ready() && disk.Try(func() error { return withdraw(folder, self.ID) }) == nil
+		withdrawn := func(target string) bool {
+			f := w.folderAt(target) // No write to it may be under way, or that would undo this.
+			return listed && w.Ledger.Ready() && f != w.copy.linked.Load() && f.try(ctx, func() error { return f.withdraw(self.ID) }) == nil
 		}
 		_ = noteFolders(w.Dir, withdrawn) // or else in the next round
 	}
@@ -49,15 +47,7 @@ func noteFolders(dir string, withdrawn func(folder string) bool) error {
 	if err != nil && !host.NeverWritten(err) && !isDir(filepath.Join(dir, LogCopyLink)) {
 		return err
 	}
-	kept := slices.DeleteFunc(slices.Clone(noted), func(folder string) bool {
-		if folder == present {
-			return false
-		}
-		if !filepath.IsAbs(folder) {
-			folder = filepath.Join(dir, folder)
-		}
-		return withdrawn(folder)
-	})
+	kept := slices.DeleteFunc(slices.Clone(noted), func(folder string) bool { return folder != present && withdrawn(folder) })
 	if present != "" && !slices.Contains(kept, present) {
 		kept = append(kept, present)
 	}
@@ -68,11 +58,11 @@ func noteFolders(dir string, withdrawn func(folder string) bool) error {
 }
 
 // withdraw marks a folder's checkpoint as partial. It fails if there is none, since the disk may not be mounted.
-func withdraw(folder string, member uint16) error {
-	log, path := blocklog.Open(folder), filepath.Join(folder, fmt.Sprintf(copyCheckpointFile, member))
-	kept, err := log.ReadCheckpoint(member, path)
+func (f *copyFolder) withdraw(member uint16) error {
+	path := copyCheckpoint(f.path, member)
+	kept, err := f.log.ReadCheckpoint(member, path)
 	if err != nil || len(kept.Data) == 0 {
 		return os.ErrNotExist
 	}
-	return log.SaveCheckpoint(member, path, blocklog.Checkpoint{Data: markPartial(CheckpointIn(kept.Data))})
+	return f.log.SaveCheckpoint(member, path, blocklog.Checkpoint{Data: markPartial(CheckpointIn(kept.Data))})
 }

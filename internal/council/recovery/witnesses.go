@@ -55,6 +55,7 @@ type Witnesses struct {
 	news    host.Notifier // more is saved, or wanted
 	sealer  sealer
 	parcels sync.Map // by its hash, each *control.Parcel that a deposit under way names
+	intact  sync.Map // the names of the snapshots that have been read through, and match them
 	copy    logCopy
 
 	mu         sync.Mutex
@@ -70,7 +71,7 @@ type Witnesses struct {
 // NewWitnesses returns Witnesses that have shown nothing yet. Call Run to deal with the gateways.
 func NewWitnesses(cfg Config) *Witnesses {
 	w := &Witnesses{Config: cfg, started: time.Now(), receipts: map[witness]receipt{}}
-	w.copy.wanted.Store(HasLogCopy(cfg.Dir))
+	w.noteLink()
 	return w
 }
 
@@ -146,7 +147,7 @@ func (w *Witnesses) SavedUpTo() int64 {
 
 // limit returns the highest height that may count as saved, whatever the witnesses have.
 func (w *Witnesses) limit(t *tally) int64 {
-	if w.copy.wanted.Load() {
+	if w.copy.linked.Load() != nil {
 		return min(t.ceiling, t.copied)
 	}
 	return t.ceiling
@@ -205,6 +206,8 @@ func (w *Witnesses) TakePoll(p record.Portal, q *control.Poll, age time.Duration
 	} else if q.Doubtful {
 		said = forgetful
 	}
+	w.lock().wants[witness{portal: p}] = q.Wants
+	w.mu.Unlock()
 	w.take(witness{portal: p}, w.Network.Roster(), q.Checkpoint, q.Roster, said)
 }
 
@@ -290,8 +293,10 @@ func (w *Witnesses) takeGoAhead() bool {
 
 // Check is a health check: it fails once a checkpoint or a directory has long been waiting to be saved.
 func (w *Witnesses) Check() error {
-	if err := w.copy.disk.Check(); err != nil && w.copy.wanted.Load() {
-		return fmt.Errorf("this member gives out no new home or grant until it can write to %s. Mend that, or remove the link: %w", LogCopyLink, err)
+	if f := w.copy.linked.Load(); f != nil {
+		if err := f.disk.Check(); err != nil {
+			return fmt.Errorf("this member gives out no new home or grant until it can write to %s. Mend that, or remove the link: %w", LogCopyLink, err)
+		}
 	}
 	t := w.lock()
 	defer w.mu.Unlock()

@@ -75,7 +75,7 @@ func (f *Follower) poll(ctx context.Context, m record.Member) {
 	q.Checkpoint, q.Doubtful = kept.Data, !kept.Original
 	for ctx.Err() == nil {
 		roster := f.Network.Roster()
-		q.Roster, q.Reached = roster.Version, f.Mirror.Reached()
+		q.Roster, q.Reached, q.Wants = roster.Version, f.Mirror.Reached(), f.Blocks.Wants(m.ID)
 		present := f.Network.Params().EpochAt(f.Clock.Now())
 		last := present + f.Network.Params().Ahead
 		delete(heights, present-1)

@@ -23,7 +23,7 @@ func TestOnlyAMemberReadsALogAndNoGatewayAnswersForAPortal(t *testing.T) {
 			t.Fatal(err)
 		}
 		reader := func(says string) Reader {
-			return Reader{n, Open(t.TempDir()), func(uint16) (Checkpoint, error) { return Checkpoint{Data: []byte(says)}, nil }}
+			return Reader{n, open(t.TempDir()), func(uint16) (Checkpoint, error) { return Checkpoint{Data: []byte(says)}, nil }}
 		}
 		desk, box := NewDesk(reader("the gateway's")), record.NewSeed().Box()
 		gateway := func(ctx context.Context, q message.Request) (message.Reply, error) {

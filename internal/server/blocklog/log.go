@@ -1,7 +1,7 @@
 // Package blocklog is a witness's log of the council's blocks: how it is kept on the disk, and how a restore reads it.
 //
 // The blocks are sealed to the members, so a witness learns only their sizes and when they came. It trusts no member
-// with more than a share of its disk. A restore trusts nothing that it reads here, since blocks prove themselves.
+// with more than a share of its disk. A restore trusts nothing that it reads here, since blocks and snapshots prove themselves.
 package blocklog
 
 import (
@@ -22,6 +22,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -34,64 +35,65 @@ const (
 	fileBytes  = 4 << 20 // after which the next parcel begins another
 	// MaxFile bounds a file.
 	MaxFile = fileBytes + headerSize + control.MaxParcel
-
-	// A log takes no more than maxBytes, nor a witness's more than half of the room that its disk would have without it.
-	maxBytes = 8 << 30
-	// pruneEvery is for files that grow slowly.
-	pruneEvery = time.Hour
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A Log is safe for concurrent use.
 type Log struct {
-	dir      string
-	limit    int64
-	onlyCopy bool
-	reserve  reserve
-	tails    sync.Map // a *tail for each member
-	pruning  sync.Mutex
-	pruned   time.Time
-	unpruned atomic.Int64 // bytes added since
+	dir     string
+	roster  func() *record.Roster
+	limit   int64
+	reserve reserve
+	tails   sync.Map // a *tail for each member
 }
 
-// A tail is the end of one member's newest file.
+// A tail is the end of one member's log.
 type tail struct {
-	mu   sync.Mutex
-	name string // empty until it has been read
-	size int64  // up to which it is whole and durable
+	folder string
+	trade  atomic.Pointer[trade] // which is replaced, and never modified
+
+	mu       sync.Mutex
+	name     string // of the newest file; empty until that has been read
+	size     int64  // up to which it is whole and durable
+	slack    int64  // bytes that may be added before the next review
+	reviewed time.Time
 }
 
-// Open returns the log in dir, which need not exist yet.
-func Open(dir string) *Log {
-	return &Log{dir: dir, limit: maxBytes, reserve: reserve{path: filepath.Join(dir, reserveFile)}}
-}
-
-// OpenOnlyCopy is Open for blocks that nobody else keeps. On a full disk it fails to add any, and drops none.
-func OpenOnlyCopy(dir string) *Log {
-	l := Open(dir)
-	l.onlyCopy = true
-	return l
+// Open returns the log in dir, which need not exist yet. The members of the newest roster share its room.
+func Open(dir string, roster func() *record.Roster) *Log {
+	return &Log{dir: dir, roster: roster, limit: maxBytes, reserve: reserve{path: filepath.Join(dir, reserveFile)}}
 }
 
 func (l *Log) folder(member uint16) string { return filepath.Join(l.dir, strconv.Itoa(int(member))) }
 
-// Append adds a member's parcel, which may be empty, and is durable if the result is nil.
+func (l *Log) tail(member uint16) *tail {
+	found, known := l.tails.Load(member)
+	if !known {
+		found, _ = l.tails.LoadOrStore(member, &tail{folder: l.folder(member)})
+	}
+	return found.(*tail)
+}
+
+// Append adds a member's parcel, which may be empty. Its blocks are durable if the result is nil.
 func (l *Log) Append(member uint16, era uint32, p control.Parcel) error {
+	t := l.tail(member)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.take(p.Piece)
+	err := l.review(t, int64(len(p.Sealed)))
 	if len(p.Sealed) == 0 {
 		return nil
 	}
-	l.prune(int64(len(p.Sealed)))
-	return l.reserve.write(len(p.Sealed), func() error { return l.write(member, fmt.Sprintf(fileName, era, p.First), p.Sealed) })
+	if err != nil {
+		return err
+	}
+	return l.reserve.write(len(p.Sealed), func() error { return t.write(fmt.Sprintf(fileName, era, p.First), p.Sealed) })
 }
 
-// write appends to the member's newest file, or begins one with this name.
-func (l *Log) write(member uint16, name string, sealed []byte) error {
-	found, _ := l.tails.LoadOrStore(member, new(tail))
-	t, folder := found.(*tail), l.folder(member)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err := t.find(folder); err != nil {
+// write appends to the newest file, or begins one with this name.
+func (t *tail) write(name string, sealed []byte) error {
+	if err := t.find(t.folder); err != nil {
 		return err
 	}
 	if t.name == "" || name > t.name && (t.size >= fileBytes || eraOf(name) != eraOf(t.name)) {
@@ -100,21 +102,27 @@ func (l *Log) write(member uint16, name string, sealed []byte) error {
 	if t.size >= fileBytes { // Blocks are being sent again. No file may grow without end, nor an earlier one be hidden.
 		t.name, t.size = nameAfter(t.name), 0
 	}
-	if err := host.MakeDir(folder); err != nil {
+	err := writeParcel(filepath.Join(t.folder, t.name), t.size, sealed)
+	if err == nil { // Otherwise the next parcel takes the same place.
+		t.size += headerSize + int64(len(sealed))
+	}
+	return err
+}
+
+// writeParcel is durable if the result is nil.
+func writeParcel(path string, at int64, sealed []byte) error {
+	if err := host.MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(filepath.Join(folder, t.name), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(sealed))), crc32.Checksum(sealed, castagnoli))
-	_, headerErr := f.WriteAt(header, t.size)
-	_, err = f.WriteAt(sealed, t.size+headerSize)
-	if err = errors.Join(headerErr, err, f.Sync(), f.Close()); err == nil && t.size == 0 {
-		err = host.SyncDir(folder)
-	}
-	if err == nil { // Otherwise the next parcel takes the same place.
-		t.size += headerSize + int64(len(sealed))
+	_, headerErr := f.WriteAt(header, at)
+	_, err = f.WriteAt(sealed, at+headerSize)
+	if err = errors.Join(headerErr, err, f.Sync(), f.Close()); err == nil && at == 0 {
+		err = host.SyncDir(filepath.Dir(path))
 	}
 	return err
 }
@@ -123,6 +131,9 @@ func (l *Log) write(member uint16, name string, sealed []byte) error {
 func (t *tail) find(folder string) error {
 	if info, err := os.Stat(filepath.Join(folder, t.name)); t.name != "" && err == nil && info.Size() >= t.size {
 		return nil
+	}
+	if t.name != "" { // Another disk may have been mounted here.
+		t.trade.Store(nil)
 	}
 	t.name, t.size = "", 0
 	names, err := files(folder)
@@ -202,6 +213,11 @@ func (l *Log) Read(q *control.AskLog, checkpoint func(member uint16) (Checkpoint
 		page.Data, page.Doubtful = c.Data, !c.Original
 	case control.ListOfFiles:
 		page.Data, err = l.list(q.Member)
+	case control.SnapshotFile:
+		page.Data, page.More, err = readPage(filepath.Join(l.folder(q.Member), snapshotFile), q)
+		if host.NeverWritten(err) {
+			err = nil
+		}
 	default:
 		page.Data, page.More, err = l.page(q)
 	}
@@ -230,13 +246,17 @@ func (l *Log) page(q *control.AskLog) (_ []byte, more bool, _ error) {
 	if i < 0 || eraOf(names[i]) != q.Era {
 		return nil, false, err
 	}
-	f, err := os.Open(filepath.Join(l.folder(q.Member), names[i]))
+	return readPage(filepath.Join(l.folder(q.Member), names[i]), q)
+}
+
+func readPage(path string, q *control.AskLog) (_ []byte, more bool, _ error) {
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, false, err
 	}
 	defer f.Close()
 	var data bytes.Buffer
 	limit := int64(min(q.Limit, control.MaxPage))
-	n, err := data.ReadFrom(io.NewSectionReader(f, int64(min(q.Offset, MaxFile)), limit+1))
+	n, err := data.ReadFrom(io.NewSectionReader(f, int64(min(q.Offset, maxBytes)), limit+1))
 	return data.Bytes()[:min(n, limit)], n > limit, err
 }

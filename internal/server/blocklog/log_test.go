@@ -11,7 +11,13 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
+
+// open returns a log for members 1 and 2.
+func open(dir string) *Log {
+	return Open(dir, func() *record.Roster { return &record.Roster{Members: []record.Member{{ID: 1}, {ID: 2}}} })
+}
 
 func add(t *testing.T, l *Log, member uint16, era uint32, first uint64, sealed []byte) {
 	t.Helper()
@@ -44,7 +50,7 @@ func has(parcels [][]byte, sealed []byte) bool {
 func megabyte(n uint64) []byte { return bytes.Repeat([]byte{byte(n)}, 1<<20) }
 
 func TestEveryBlockIsFoundByItsMemberEraAndHeight(t *testing.T) {
-	l := Open(filepath.Join(t.TempDir(), "blocks"))
+	l := open(filepath.Join(t.TempDir(), "blocks"))
 	for n := range uint64(10) {
 		add(t, l, 1, 0, 1+10*n, megabyte(n))
 	}
@@ -69,13 +75,13 @@ func TestACrashInAWriteHidesNoLaterParcel(t *testing.T) {
 		"ending in zeros": func(file []byte) []byte { return append(file[:len(file)-12], make([]byte, 100)...) },
 	} {
 		dir := t.TempDir()
-		add(t, Open(dir), 1, 0, 1, []byte("saved"))
-		add(t, Open(dir), 1, 0, 2, []byte("never confirmed"))
+		add(t, open(dir), 1, 0, 1, []byte("saved"))
+		add(t, open(dir), 1, 0, 2, []byte("never confirmed"))
 		paths, _ := filepath.Glob(filepath.Join(dir, "1", "*"))
 		file, _ := os.ReadFile(paths[0])
 		os.WriteFile(paths[0], tear(file), 0o600)
-		add(t, Open(dir), 1, 0, 2, []byte("again"))
-		if got := bytes.Join(fileWith(t, Open(dir), 1, 0, 2), []byte(" ")); string(got) != "saved again" {
+		add(t, open(dir), 1, 0, 2, []byte("again"))
+		if got := bytes.Join(fileWith(t, open(dir), 1, 0, 2), []byte(" ")); string(got) != "saved again" {
 			t.Errorf("%s: the file has %q", name, got)
 		}
 	}
@@ -83,15 +89,18 @@ func TestACrashInAWriteHidesNoLaterParcel(t *testing.T) {
 
 // The hostile member also says that all its blocks are the first, so as to make one endless file.
 func TestAFloodByOneMemberStaysInBoundsAndCostsOthersNothing(t *testing.T) {
-	l := Open(t.TempDir())
+	l := open(t.TempDir())
 	l.limit = 32 << 20
 	for n := range uint64(10) {
 		add(t, l, 1, 0, 1+n, megabyte(n))
 	}
 	for n := range uint64(60) {
-		add(t, l, 2, 0, 1, megabyte(n))
+		if err := l.Append(2, 0, control.Parcel{First: 1, Sealed: megabyte(n)}); err != nil && !errors.Is(err, ErrFull) {
+			t.Fatal(err)
+		}
 	}
-	if _, total := l.shares(); total > l.limit+1<<20 {
+	add(t, l, 1, 0, 11, megabyte(11))
+	if total := shareOf(l.folder(1)).blocks + shareOf(l.folder(2)).blocks; total > l.limit {
 		t.Errorf("the log has %d MiB", total>>20)
 	}
 	if !has(fileWith(t, l, 1, 0, 1), megabyte(0)) {
@@ -103,11 +112,11 @@ func TestAFloodByOneMemberStaysInBoundsAndCostsOthersNothing(t *testing.T) {
 func TestNothingIsPrunedWhileThereIsRoom(t *testing.T) {
 	dir := t.TempDir()
 	for n := range uint64(12) {
-		add(t, Open(dir), 1, 0, 1+n, megabyte(n))
+		add(t, open(dir), 1, 0, 1+n, megabyte(n))
 	}
 	paths, _ := filepath.Glob(filepath.Join(dir, "1", "*"))
 	os.Chtimes(paths[0], time.Time{}, time.Now().AddDate(-1, 0, 0))
-	l := Open(dir)
+	l := open(dir)
 	add(t, l, 1, 0, 13, []byte("new"))
 	if !has(fileWith(t, l, 1, 0, 1), megabyte(0)) {
 		t.Error("the oldest file is gone")
@@ -117,14 +126,14 @@ func TestNothingIsPrunedWhileThereIsRoom(t *testing.T) {
 func TestDamageHidesNoLaterParcelAndNoneIsWrittenOver(t *testing.T) {
 	dir := t.TempDir()
 	for i, sealed := range []string{"first", "second", "third"} {
-		add(t, Open(dir), 1, 0, uint64(1+i), []byte(sealed))
+		add(t, open(dir), 1, 0, uint64(1+i), []byte(sealed))
 	}
 	paths, _ := filepath.Glob(filepath.Join(dir, "1", "*"))
 	file, _ := os.ReadFile(paths[0])
 	clear(file[headerSize+len("first"):][:headerSize+1])
 	os.WriteFile(paths[0], file, 0o600)
-	add(t, Open(dir), 1, 0, 4, []byte("fourth"))
-	if got := bytes.Join(fileWith(t, Open(dir), 1, 0, 1), []byte(" ")); string(got) != "first third fourth" {
+	add(t, open(dir), 1, 0, 4, []byte("fourth"))
+	if got := bytes.Join(fileWith(t, open(dir), 1, 0, 1), []byte(" ")); string(got) != "first third fourth" {
 		t.Errorf("the file has %q", got)
 	}
 }
@@ -143,7 +152,7 @@ func TestOnlyTheFileThatWasLastWrittenIsOriginal(t *testing.T) {
 		"copied":      {change: func(path string, _, last []byte) error { return host.WriteFile(path, last, 0o600) }},
 		"not stamped": {change: func(path string, _, _ []byte) error { return os.WriteFile(path, []byte("older"), 0o600) }},
 	} {
-		l := Open(t.TempDir())
+		l := open(t.TempDir())
 		path := filepath.Join(l.dir, "checkpoint")
 		save := func(data string) []byte {
 			if err := l.SaveCheckpoint(1, path, Checkpoint{[]byte(data), true}); err != nil {
@@ -163,7 +172,7 @@ func TestOnlyTheFileThatWasLastWrittenIsOriginal(t *testing.T) {
 }
 
 func TestTheStampOfAnEarlierProgramStandsForItsOwnMembersCheckpoint(t *testing.T) {
-	l := Open(t.TempDir())
+	l := open(t.TempDir())
 	path := filepath.Join(l.dir, "checkpoint")
 	os.WriteFile(path, []byte("votes"), 0o600)
 	host.Stamp(l.earlierStamp(1))

@@ -32,7 +32,7 @@ func (r *reserve) fill(logged int64) {
 	defer r.mu.Unlock()
 	size := min(max(logged/8, leastReserve), mostReserve)
 	if free, known := host.FreeBytes(filepath.Dir(r.path)); known && free > 4*size {
-		_ = host.Allocate(r.path, size) // or else with the next pruning
+		_ = host.Allocate(r.path, size) // or else with the next review
 	}
 }
 

@@ -20,7 +20,7 @@ func TestAWitnessGoesOnSavingOnAFullDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer filler.Close()
-	l, path := Open(filepath.Join(dir, "blocks")), filepath.Join(dir, "checkpoint")
+	l, path := open(filepath.Join(dir, "blocks")), filepath.Join(dir, "checkpoint")
 	for n := range uint64(20) {
 		sealed := bytes.Repeat([]byte{byte(n)}, 4<<10)
 		add(t, l, 1, 0, 1+n, sealed)
@@ -34,10 +34,10 @@ func TestAWitnessGoesOnSavingOnAFullDisk(t *testing.T) {
 	}
 }
 
-// Bug 4702. Something else fills the disk for a while.
-func TestAnOnlyCopyDropsNoBlockForRoom(t *testing.T) {
+// Bugs 4702 and 4406. Something else fills the disk for a while.
+func TestAFullDiskCostsNoBlock(t *testing.T) {
 	dir := smallDisk(t, "32m")
-	l, filler := OpenOnlyCopy(filepath.Join(dir, "blocks")), filepath.Join(dir, "filler")
+	l, filler := open(filepath.Join(dir, "blocks")), filepath.Join(dir, "filler")
 	sealed := bytes.Repeat([]byte{1}, 1<<20)
 	for n := range uint64(9) {
 		add(t, l, 1, 0, 1+n, sealed)
@@ -46,7 +46,7 @@ func TestAnOnlyCopyDropsNoBlockForRoom(t *testing.T) {
 	if err := os.WriteFile(filler, make([]byte, 32<<20), 0o600); err == nil {
 		t.Fatal("the disk is not full")
 	}
-	l.pruned = time.Time{}
+	l.tail(1).reviewed = time.Time{}
 	if err := l.Append(1, 0, control.Parcel{First: 10, Sealed: bytes.Repeat(sealed, 3)}); err == nil {
 		t.Error("a full disk took 3 MiB")
 	}

@@ -69,7 +69,7 @@ func (d *savedDeposit) Code(c *wire.Codec) {
 
 // Vault returns the deposits that are kept beside a mirror's files.
 func (m *Mirror) Vault() *Vault {
-	v := &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"))}
+	v := &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"), m.source.Network.Roster)}
 	v.life, v.Close = context.WithCancel(context.Background())
 	return v
 }
@@ -160,7 +160,9 @@ func (v *Vault) answer(signed *control.Signed, d *control.SealedDeposit) (wire.C
 	if err != nil || !seals {
 		return held, err
 	}
-	return held.Seal(v.source.Network.ID(), d.ReplyTo)
+	full := *held
+	full.Wants = v.log.Wants(member.ID)
+	return full.Seal(v.source.Network.ID(), d.ReplyTo)
 }
 
 // keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.

@@ -49,6 +49,8 @@ type Poll struct {
 	// Reached is a time that the network's has reached, by what the council has told the portal
 	// in this era and the portal has counted since. It is zero if the portal has been told none.
 	Reached time.Time
+	// Wants is what the portal needs of a snapshot, before it can drop this member's older blocks.
+	Wants *Place
 }
 
 // A Cursor gives the height up to which the portal has a member's grants for an epoch.
@@ -66,6 +68,9 @@ func (p *Poll) Code(c *wire.Codec) {
 	c.Bool(&p.Doubtful)
 	c.U32(&p.Roster)
 	c.Time(&p.Reached)
+	if c.More() {
+		wire.Option(c, &p.Wants)
+	}
 }
 
 func (k *Cursor) Code(c *wire.Codec) {

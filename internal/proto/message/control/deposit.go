@@ -39,7 +39,8 @@ type HeldDeposit struct {
 	Vault VaultName // zero if the gateway is too old to have one
 
 	// Only a sealed answer has the rest.
-	Doubtful bool // as in a Poll
+	Doubtful bool   // as in a Poll
+	Wants    *Place // as in a Poll
 }
 
 func (d *HeldDeposit) Code(c *wire.Codec) {
@@ -51,6 +52,7 @@ func (d *HeldDeposit) Code(c *wire.Codec) {
 func (d *HeldDeposit) inFull(c *wire.Codec) {
 	if d.Code(c); c.More() {
 		c.Bool(&d.Doubtful)
+		wire.Option(c, &d.Wants)
 	}
 }
 

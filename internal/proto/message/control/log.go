@@ -20,11 +20,42 @@ const (
 type Parcel struct {
 	First  uint64 // the height of the first
 	Sealed []byte
+	Piece  *Piece // if the witness wants one
 }
 
 func (p *Parcel) Code(c *wire.Codec) {
 	c.U64(&p.First)
 	c.Bytes(&p.Sealed, MaxParcel)
+	if c.More() && (c.Reading() || p.Piece != nil) { // Without one its Hash is as in revision 4, so homes are given while gateways are upgraded.
+		wire.Option(c, &p.Piece)
+	}
+}
+
+// A Place is a part of the council's snapshot at some height. The zero Place asks for a snapshot that covers all the blocks so far.
+type Place struct {
+	Era    uint32
+	Height uint64
+	Part   uint32
+}
+
+func (p *Place) Code(c *wire.Codec) {
+	c.U32(&p.Era)
+	c.U64(&p.Height)
+	c.U32(&p.Part)
+}
+
+// A Piece is a part of a snapshot, sealed as blocks are, and what to ask for next. Part 0 begins a snapshot afresh.
+type Piece struct {
+	For, Next Place
+	Sealed    []byte
+	Last      bool
+}
+
+func (p *Piece) Code(c *wire.Codec) {
+	p.For.Code(c)
+	p.Next.Code(c)
+	c.Bytes(&p.Sealed, 2*MaxPage)
+	c.Bool(&p.Last)
 }
 
 // Hash names a parcel.
@@ -46,6 +77,7 @@ type LogFile struct {
 var (
 	CheckpointFile = LogFile{}
 	ListOfFiles    = LogFile{math.MaxUint32, math.MaxUint64} // which is LogFiles
+	SnapshotFile   = LogFile{math.MaxUint32, math.MaxUint64 - 1}
 )
 
 func (f *LogFile) Code(c *wire.Codec) {
