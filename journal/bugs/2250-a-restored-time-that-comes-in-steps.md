@@ -11,10 +11,11 @@
 **Fix, for the first two.** `Restored` is told the epoch that the lost history reached, from the date of the restore and the published directories. Seats whose grants ended before it are lost at once, and no seat is given until a full grant's life after it.
 That epoch counts for at most a full grant's life beyond the backup's. Without that bound, one operator's wrong date would take every home's relay. With it, a wrong date costs the short seats, and three more days without successors.
 
-**Open.** The third, which lies beyond that bound. It needs a backup over three days old, no logs, a member that lies about the time, and the backup's relay alive again. And a backup from before revision 4 is restored by its own rules, which have all three.
+**The third** lies beyond that bound. It needs a backup over three days old, no logs, a member that lies about the time, and the backup's relay alive again. And a backup from before revision 4 was restored by its own rules, which have all three (4367).
 
 **Fix, for the third, under revision 5's rules.** A restore that loses blocks forgets the members' clocks. The time then stays at the backup's until a threshold have reported, and goes in one step to the middle of those, which lies between two honest ones. So no epoch in between renews anything. It costs one saved flag, and the first step waits for a threshold and not a majority, which blocks need anyway. `TestALiarCannotLeadARestoredTimeUpInSteps` fails without it; it was not shown on real processes.
 
-A backup under earlier rules must still be restored as its own release would, so the bug stays open for those, with 4367. To end that, the restore's roster would have to name the rules under which its era begins.
+**Fix, for earlier backups.** We had thought that the restore's roster would have to name its rules. The origin can: whoever makes one that may lack something upgrades its state first, and the others check that, since they make it again. An era that an earlier program declared keeps its own rules, as its blocks must.
+Raising the roster's least revision was considered, and would have shut out clients of revision 4. The cost is that a member with an earlier program cannot join the new era until it is updated. Nor is an origin that such a program made accepted.
 
-**Tests.** `TestNorIfTheRestoredCouncilsTimeComesUpInSteps`, `TestARestoreRenewsNoStandbysSeatThatMayHaveBeenGivenAgain` and, marked, `TestAnOldBackupRenewsNoSeatThoughTimeComesUpInSteps`.
+**Tests.** `TestNorIfTheRestoredCouncilsTimeComesUpInSteps` and `TestARestoreRenewsNoStandbysSeatThatMayHaveBeenGivenAgain`. `TestALiarCannotLeadARestoredTimeUpInSteps` now begins under three sets of rules, and `TestABackupThatTheLastReleaseDamagedOpens` checks the origin of a real old backup. They replace a marked test of seating alone, which stepped the time itself, as no council now does.

@@ -15,6 +15,14 @@ A home that was opened after the backup is also not in the state. To give it a r
 
 *Giving no home until there is a copy* would end the loss, and also stop every network that follows the guide today, unless its operator has a second machine. With a flag to waive it, it is the same warning once more.
 
+**Is it a limit?** That needs two runs that look the same to every honest party, and need different answers, in any design.
+
+- *For spares it is.* Take any design that serves from one machine. Ann buys a voucher, and gives it away. In one run its holder keeps it, and in the other spends it, and says nothing. Nobody else need be online, so only that machine hears of it, and is then lost. The holder now offers it. Refusing loses what was confirmed in the first run, and accepting gives two relays for one puzzle in the second. Copies at other clients do not help, since all of those may be the holder's.
+- *For successors it is, for a while.* A home that was given none since the backup looks like one that was given all that P3 allows, if its people keep quiet.
+- *For homes it is not.* A receipt would tell the runs apart. So this part stays an open bug. It costs each such person one puzzle, beside those that their void spares cost them anyway.
+
+A second model weighed making `standalone` refuse to found a network without `log-copy` or a waiver. Whoever has one machine would give the waiver, and networks that exist could not be stopped at an upgrade. So nothing would be saved, and it was not built.
+
 **What did change.** The restore no longer signs this loss unasked ([4151](4151-a-loss-was-signed-unasked.md)), and the bug is listed as lost data.
 
 **Test.** `TestALoneServerThatIsLostGivesPeopleTheirHomesBack` is marked.

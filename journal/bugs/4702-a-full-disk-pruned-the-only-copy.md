@@ -8,10 +8,16 @@
 
 **Fix.** It drops nothing for room. The write fails, and newcomers wait, as the manual always said.
 
-**Cost.** A disk with under 8 GiB now fills in the end, and the operator must act. Nothing that is timed changes. A witness still prunes for room, with no warning (4406).
+**Cost.** Nothing that is timed changes. Since [5361](../5361-witnesses-trade-blocks-for-a-snapshot.md) no log drops a block but for a snapshot, and the copy has no rule of its own.
 
-**Test.** `TestAnOnlyCopyDropsNoBlockForRoom` fails without the fix. The finder's script passed once with it, but also once just before it: since the restore's other fixes, its minute no longer sets off a pruning. No one has tried to break this fix.
+**Test.** `TestAFullDiskCostsNoBlock` fails without the fix. The finder's script passed once with it, but also once just before it: since the restore's other fixes, its minute no longer sets off a pruning. No one has tried to break this fix.
 
-## 4703: a hung copy outlasts its link (open)
+## 4703: a hung copy outlasts its link
 
-If that disk hangs for good and the operator links another, newcomers wait until a restart. The finder's script still shows it. One `host.Faults` stands for the link wherever it leads, and fails at once while an abandoned write is under way. The suggested fix, untried, is one for each target, with the link resolved before each write.
+**How it showed.** That disk hung for good, and the operator linked another. Newcomers waited until a restart.
+
+**Cause.** One `host.Faults` stood for the link wherever it led, and fails at once while an abandoned write is under way.
+
+**Fix.** Each folder has its own, and is written by its own path, so that a write which wakes up cannot end in the new one. Marking a folder as given up uses the same one, and so waits for such a write, which would undo the mark.
+
+**Cost.** One `readlink` for each block. **Test.** `TestALogCopyThatHangsDoesNotOutlastItsLink`.

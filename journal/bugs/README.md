@@ -405,7 +405,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
 - [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.
 - [4350](4350-one-server-and-its-users-wallets.md) One server confirms homes that are on one disk (open).
-- [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221 (partly open).
+- [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221.
 ## The user's machine, from 259a0610 on
 
 - [4500](4500-one-click-ended-a-key.md) One click ended a phone's key (and 4501). The devices vanished while disconnected (4503), and errors were far from their buttons (4506).
@@ -703,7 +703,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [2152](2152-standalone-restarts-a-removed-portal.md) `standalone` restarts a removed portal.
 - [2153](2153-a-lone-member-without-data.md) A lone member without data said that it was catching up.
 - [2154](2154-a-renamed-folder.md) A renamed `standalone` folder does not start.
-- [2250](2250-a-restored-time-that-comes-in-steps.md) A restored council's time can come up in steps (partly open).
+- [2250](2250-a-restored-time-that-comes-in-steps.md) A restored council's time can come up in steps.
 - [2340](2340-a-mark-that-is-its-own-stamp.md) A private relay on Windows keeps its link when it loses its data.
 - [2341](2341-a-blocked-volunteer.md) A blocked volunteer was told that they help.
 - [2260](2260-a-dial-waits-out-several-stalls.md) People paid to leave a stalling relay that nobody blocked.
@@ -787,6 +787,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
 - [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
-- [5131](5131-what-is-left-of-the-restore.md) A gateway's copy can count as sound too early; a void trial (5132); full disks at the gateways (4053). All open.
-- [4702](4702-a-full-disk-pruned-the-only-copy.md) A full disk pruned a lone server's only copy of its log; and a hung one outlasts its link (4703, open).
+- [5131](5131-what-is-left-of-the-restore.md) A gateway's copy counted as sound too early (and 5360); a void trial (5132); full disks at the gateways (4053, open).
+- [4702](4702-a-full-disk-pruned-the-only-copy.md) A full disk pruned a lone server's only copy of its log; and a hung one outlasted its link (4703).
+- [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent (partly open); so does a lifeline its bytes (4405, open).
 - [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.
