@@ -77,6 +77,9 @@ func (l *logs) snapshots(ctx context.Context, b *Backup) iter.Seq[*keptSnapshot]
 		kept, eras := make([]*keptSnapshot, len(volumes)), erasOf(l.network)
 		var wg sync.WaitGroup
 		for _, s := range l.shelves {
+			if s.wasted > fileWait { // It did answer, and may have been searched for blocks that a snapshot has replaced.
+				s.silent, s.wasted = false, 0
+			}
 			wg.Go(func() {
 				for _, v := range s.volumes {
 					kept[slices.Index(volumes, v)] = l.snapshotIn(ctx, v, eras)
