@@ -8,6 +8,6 @@
 
 **Fix.** The copy's checkpoint is its own stamp, as a witness's is. It proves something only if it is the original, near the chain's end, and ahead of the backup. A member that goes on without a folder marks it as soon as it can reach it. A folder of 259a0610 has no stamp, and needs the operator's word: see [5060](5060-holes-in-the-new-restore.md).
 
-**Cost.** On a mount whose files change their identity, as sshfs should (not run), the operator must add `--vouch`. A folder that was unlinked while out of reach, and stayed so until the server was lost, is still believed with a backup from before: no disk that is left knows of it.
+**Cost.** On a mount whose files change their identity, as sshfs should (not run), the operator must add `--vouch`. A folder that was unlinked while out of reach, and stayed so until the server was lost, is still believed with a backup from before: no disk that is left knows of it. That run looks like one in which the server was lost as the folder went out of reach, in any design that ever serves again without the folder. So it is part of limit 90.
 
 **Tests.** `TestALogCopyThatCameBackWithTheBackupProvesNothing`, `TestALogCopyThatWasUnlinkedProvesNothing`, `TestALogCopyOfRevision4IsRestoredWhole`. See also [4800](../4800-whole-needs-a-proof.md).
