@@ -45,11 +45,10 @@ type Vault struct {
 }
 
 type box struct {
-	writing  sync.Mutex
-	original bool // see blocklog.Checkpoint; guarded by writing
-	writes   *rate.Limiter
-	held     atomic.Pointer[control.HeldDeposit]
-	seals    atomic.Bool // the member has asked for a sealed answer
+	writing sync.Mutex
+	writes  *rate.Limiter
+	held    atomic.Pointer[control.HeldDeposit]
+	seals   atomic.Bool // the member has asked for a sealed answer
 }
 
 // A savedDeposit is the content of a depositFile. Earlier programs wrote only the Deposit.
@@ -70,7 +69,7 @@ func (d *savedDeposit) Code(c *wire.Codec) {
 
 // Vault returns the deposits that are kept beside a mirror's files.
 func (m *Mirror) Vault() *Vault {
-	v := &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"))}
+	v := &Vault{source: m.source, opened: time.Now(), log: blocklog.Open(filepath.Join(m.source.Dir, "blocks"), m.source.Network.Roster)}
 	v.life, v.Close = context.WithCancel(context.Background())
 	return v
 }
@@ -106,7 +105,8 @@ func (v *Vault) open(member uint16) (*box, error) {
 	if err != nil {
 		return nil, errors.New("the gateway cannot read its disk")
 	}
-	b := &box{original: original, writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
+	saved.Doubtful = !original
+	b := &box{writes: rate.NewLimiter(rate.Every(DepositInterval), depositBurst)}
 	if saved.Vault == (control.VaultName{}) {
 		rand.Read(saved.Vault[:])
 	}
@@ -160,7 +160,9 @@ func (v *Vault) answer(signed *control.Signed, d *control.SealedDeposit) (wire.C
 	if err != nil || !seals {
 		return held, err
 	}
-	return held.Seal(v.source.Network.ID(), d.ReplyTo)
+	full := *held
+	full.Wants = v.log.Wants(member.ID)
+	return full.Seal(v.source.Network.ID(), d.ReplyTo)
 }
 
 // keep returns what is durable, which includes all that is newer in d. So a replay, or a member that has gone back, erases nothing.
@@ -184,10 +186,10 @@ func (v *Vault) keep(b *box, from record.Member, d *control.SealedDeposit, signe
 	if next == held {
 		return held, nil
 	}
-	file := blocklog.Checkpoint{
-		Data:     wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}),
-		Original: b.original || isLater(&next.Deposit, held) && v.isFresh(signed),
+	if isLater(&next.Deposit, held) && v.isFresh(signed) {
+		next.Doubtful = false
 	}
+	file := blocklog.Checkpoint{Data: wire.Marshal(&savedDeposit{*next, v.source.Network.ID(), b.seals.Load()}), Original: !next.Doubtful}
 	err := v.source.disk.Try(func() error { return v.log.SaveCheckpoint(from.ID, v.file(from.ID), file) })
 	v.source.disk.Note("deposits", err)
 	if err != nil {
@@ -195,7 +197,6 @@ func (v *Vault) keep(b *box, from record.Member, d *control.SealedDeposit, signe
 		return nil, errors.New("the gateway cannot write to its disk")
 	}
 	b.held.Store(next)
-	b.original = file.Original
 	return next, nil
 }
 
