@@ -49,6 +49,7 @@ type wave struct {
 	portalHosts, volunteers []netip.Addr  // if those are real: see wave_relays.go
 	faults                  []memberFault // see wave_faults.go
 	recalled                bool
+	starved                 map[int]float64 // cores, by member
 
 	network    *record.Network
 	genesis    *genesis.Genesis
@@ -82,12 +83,21 @@ func councilWave() {
 	flags.DurationVar(&w.settle, "settle", timing.Settle, "how long a person lets a fault pass, before it moves")
 	blocked := flags.Bool("blocked", false, "block the half of the relays that would have died, so that everyone moves")
 	identities := flags.Int("identities", 10_000_000, "in the country, each with an armed spare")
-	relays := flags.Int("relays", 100_000, "in the country, with a portal for every 2,500")
+	relays := flags.Int("relays", 100_000, "in the country")
+	perPortal := flags.Int("per-portal", 2500, "relays of each portal that this program plays")
 	flags.IntVar(&w.gateways, "gateways", 16, "which this program plays, two to a core")
 	through := flags.String("through", "", "the `hosts` of shipped gateways to use instead, with commas")
 	hosts := flags.String("members", "127.98.0.1,127.98.0.2,127.98.0.3,127.98.0.4,127.98.0.5,127.98.0.6,127.98.0.7", "the members' `hosts`, with commas")
 	cores := flags.Int("cores", 0, "how many each member has to itself, on one machine; by default all are shared")
 	flags.Func("fault", "`when kind member lasts`, like \"6s wipe 0 2s\": the kind is kill, wipe, old or pause, the member may be all, and 0 lasts for good; may be repeated", w.addFault)
+	w.starved = map[int]float64{}
+	flags.Func("starve", "`member/cores`, like 3/0.2: all that it gets from the wave on; may be repeated", func(text string) error {
+		var member int
+		var cores float64
+		_, err := fmt.Sscanf(text, "%d/%f", &member, &cores)
+		w.starved[member] = cores
+		return err
+	})
 	flags.BoolVar(&w.recalled, "recall", false, "on one machine, then restart every server, and ask each member about everyone who moved")
 	portals := flags.String("portals", "", "the `hosts` of shipped portals to use instead, with commas; one may be named several times")
 	volunteers := flags.String("volunteers", "127.96.0.1,127.96.1.1,127.96.2.1,127.96.3.1", "with -portals, the `hosts` of the relays and nodes")
@@ -98,7 +108,7 @@ func councilWave() {
 	if *at == 0 && *play != "" {
 		log.Fatal("-play needs -at")
 	}
-	w.at, w.portals, w.through = time.Unix(cmp.Or(*at, time.Now().Unix()), 0), max(2, *relays/2500), *through != ""
+	w.at, w.portals, w.through = time.Unix(cmp.Or(*at, time.Now().Unix()), 0), max(2, *relays / *perPortal), *through != ""
 	if *portals != "" {
 		if !*blocked {
 			log.Fatal("-portals needs -blocked")

@@ -22,6 +22,7 @@ import (
 // A waveGateway takes a copy of a post to the members, and tells the band what came of it at each.
 type waveGateway interface {
 	send(*post) // is called with the band locked
+	withdraw(id uint64)
 }
 
 func (b *band) newGateway(ctx context.Context, i int) waveGateway {
@@ -82,6 +83,8 @@ func (g *shippedGateway) send(p *post) {
 	}()
 }
 
+func (g *shippedGateway) withdraw(uint64) {}
+
 // A playedGateway has no limit of its own, and writes package rpc's frames itself, so that it needs no goroutine for a call.
 type playedGateway struct {
 	band  *band
@@ -103,8 +106,9 @@ type playedLink struct {
 
 // See rpc/frame.go.
 const (
-	frameVersion, frameHeader = 0xc1, 14
-	frameRequest, frameBusy   = 1, 3
+	frameVersion, frameHeader   = 0xc1, 14
+	frameRequest, frameBusy     = 1, 3
+	frameRefused, frameWithdraw = 4, 6
 )
 
 func (l *playedLink) queue(id uint64, head, payload []byte) {
@@ -126,8 +130,24 @@ func (g *playedGateway) send(p *post) {
 		}
 	}
 	if sent.open != 0 {
-		g.sent[id] = sent
+		g.sent[id], p.sent = sent, append(p.sent, sentBy{g, id})
 	}
+}
+
+// withdraw does what a shipped gateway does once it no longer waits for some members.
+func (g *playedGateway) withdraw(id uint64) {
+	for member := range g.links {
+		if l := &g.links[member]; g.sent[id].open&(1<<member) != 0 {
+			l.mu.Lock()
+			l.unsent = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(l.unsent, frameVersion, frameWithdraw), id), 0)
+			l.mu.Unlock()
+		}
+	}
+}
+
+type sentBy struct {
+	gateway waveGateway
+	id      uint64
 }
 
 // settle is called with the band locked.
@@ -209,8 +229,10 @@ func (g *playedGateway) read(conn net.Conn, member int) {
 		g.band.mu.Lock()
 		for now := time.Now(); len(frames) >= frameHeader && len(frames) >= frameSize(frames); frames = frames[frameSize(frames):] {
 			id, body := binary.BigEndian.Uint64(frames[2:]), frames[frameHeader:frameSize(frames)]
-			outcome := message.Outcome{Delivery: message.Answered, Reply: body} // A refusal's will not open.
-			if frames[1] == frameBusy {
+			outcome := message.Outcome{Delivery: message.Answered, Reply: body}          // A refusal's will not open.
+			if frames[1] == frameRefused && g.sent[id].post != nil && g.sent[id].ended { // It was withdrawn.
+				outcome = message.Outcome{Delivery: message.Late}
+			} else if frames[1] == frameBusy {
 				outcome = message.Outcome{Delivery: message.Busy, RetryAfter: time.Duration(binary.BigEndian.Uint32(body)) * time.Millisecond}
 			}
 			g.settle(id, member, outcome, now)

@@ -127,6 +127,11 @@ func (w *wave) judge(people []*person, bands []*band, used time.Duration) bool {
 			kind, homes[c.home] = "moved", true
 			step := fmt.Sprintf("crowd %d, the move alone", c.crowd+1)
 			waits[step] = append(waits[step], at[served]-at[moving])
+			for _, n := range []int{1, 4, 5} {
+				if name := fmt.Sprintf("the move, to part %d", n); n <= len(c.partAt) {
+					waits[name] = append(waits[name], c.partAt[n-1]-at[moving])
+				}
+			}
 		}
 		kind = fmt.Sprintf("crowd %d, %s", c.crowd+1, kind)
 		waits[kind], waits["a first answer"] = append(waits[kind], at[served]), append(waits["a first answer"], at[holding])

@@ -61,6 +61,8 @@ type person struct {
 	home      uint64        // that it has moved to
 	parts     uint64        // the members who have given theirs of that home's key
 	hasRecord bool
+	partAt    []time.Duration // when each member first gave its part, from due
+	partFrom  uint64
 	putOff    bool                      // so it signs its move again
 	reached   [served + 1]time.Duration // when it came to each stage, from due
 }
@@ -82,6 +84,7 @@ type post struct {
 	hints        []time.Duration
 	why          string // they gave those
 	ended        bool
+	sent         []sentBy
 }
 
 // A band is the people whom one core plays, with two gateways between them.
@@ -134,6 +137,7 @@ func (w *wave) load(share, shares int, up func(), after func([]*person) bool) bo
 		return false
 	}
 
+	fmt.Println("the wave will begin at", w.at.UnixMilli())
 	time.Sleep(time.Until(w.at))
 	w.begun.Store(true)
 	before := cpuTime()
@@ -250,7 +254,11 @@ func (b *band) send(p *post, now time.Time) {
 	if p.held.After(now) {
 		next = p.held
 	}
-	next = next.Add(min(3*clientRTT/2+p.usual<<p.copies, maxAlone<<p.copies))
+	grace := time.Duration(0) // as in package schedule
+	if p.copies == 0 {
+		grace = timing.DoorWait
+	}
+	next = next.Add(min(3*clientRTT/2+p.usual<<p.copies+grace, maxAlone<<p.copies))
 	p.copies, p.open = p.copies+1, p.open+len(p.to)
 	if p.copies == maxCopies || next.After(p.giveUp) {
 		next = p.giveUp.Add(tick)
@@ -333,6 +341,9 @@ func (b *band) decided(p *post, member int, reply message.Reply) {
 	}
 	b.noteDecision(c, member, d, reply.Body)
 	c.home = d.Home.ID
+	if c.partFrom&(1<<member) == 0 {
+		c.partFrom, c.partAt = c.partFrom|1<<member, append(c.partAt, time.Since(c.due))
+	}
 	if p.ended {
 		return
 	}
@@ -346,6 +357,9 @@ func (b *band) decided(p *post, member int, reply message.Reply) {
 func (b *band) end(p *post, now time.Time) {
 	c, pause := p.person, clientRTT
 	p.ended = true
+	for _, s := range p.sent {
+		s.gateway.withdraw(s.id)
+	}
 	switch honest := b.roster.HonestAmong(); {
 	case c.stage != p.of, p.agreed >= honest:
 		c.round = 0

@@ -47,6 +47,7 @@ func (w *wave) newServer(role string, i int, first []byte) *waveServer {
 
 func (s *waveServer) start() {
 	s.Cmd = exec.Command(s.args[0], s.args[1:]...)
+	s.Env = append(os.Environ(), fmt.Sprint("MEMBER=", s.index)) // for a build that profiles itself
 	s.Stderr, s.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(s.Start())
 }
@@ -109,6 +110,9 @@ func (w *wave) watch(ctx context.Context, s *waveServer) bool {
 	ctx, cancel := context.WithDeadline(ctx, w.at.Add(w.lasts()))
 	defer cancel()
 	host.Sleep(ctx, time.Until(w.at))
+	if cores := w.starved[s.index]; cores > 0 && s.role == "council" {
+		go starve(ctx, s, cores)
+	}
 	if !w.suffer(ctx, s) {
 		return true
 	}
