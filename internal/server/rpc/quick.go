@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -118,6 +120,41 @@ func (l *lane) take(list []quickRequest, most int, by time.Time) []quickRequest 
 		}
 	}
 	return list
+}
+
+// mostShifted bounds the work of one withdrawal. Those that are withdrawn are usually among the oldest.
+const mostShifted = 256
+
+// remove takes out a request that still waits, and reports whether it did. A Pool's IDs ascend, but for their ranks.
+func (l *lane) remove(id uint64) bool {
+	if l.len == 0 {
+		return false
+	}
+	const serial = 1<<rankShift - 1
+	band := &l.bands[int(id>>rankShift)*rankBands>>16]
+	i, found := slices.BinarySearchFunc(*band, id, func(r quickRequest, id uint64) int { return cmp.Compare(r.id&serial, id&serial) })
+	if !found || (*band)[i].id != id || i > mostShifted {
+		return false
+	}
+	copy((*band)[1:], (*band)[:i])
+	(*band)[0] = quickRequest{}
+	if *band, l.len = (*band)[1:], l.len-1; len(*band) == 0 {
+		*band = nil
+	}
+	return true
+}
+
+// withdrawQuick drops a request that its gateway no longer awaits, since enough other servers have answered.
+func (c *caller) withdrawQuick(id uint64) {
+	c.quick.mu.Lock()
+	found := c.lanes[Beginning].remove(id) || c.lanes[Continuing].remove(id) || c.lanes[Finishing].remove(id)
+	if found {
+		c.quick.places.Give(c.owner, 1)
+	}
+	c.quick.mu.Unlock()
+	if found {
+		c.answer(kindRefused, id, nil)
+	}
 }
 
 // queueQuick queues a request, or sheds it.

@@ -125,6 +125,7 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	}
 	if h.kind == kindWithdraw && h.size == 0 {
 		c.queued.withdraw(h.id)
+		c.withdrawQuick(h.id)
 		return nil
 	}
 	switch c.open.Add(1); {
