@@ -74,6 +74,8 @@ type Queue struct {
 	arrived, settled, filled chan struct{} // signal the loops of Run
 	size                     atomic.Int64  // of held
 	pace                     pace
+	trails                   atomic.Bool
+	lateAt                   atomic.Pointer[time.Time]
 
 	mu         sync.RWMutex
 	held       map[name]*held

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -56,12 +57,31 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if err := e.pool.verifyAll(r.Txs); err != nil {
+	vouched := func() bool { return e.vouchedFor(r.Height, r.Hash) }
+	if e.cfg.Trails != nil {
+		e.cfg.Trails(vouched())
+	}
+	if err := e.pool.verifyUnless(r.Txs, vouched); err != nil {
 		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
 	} else if e.mayVote(r.Height, 0, r.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+}
+
+// vouchedFor reports whether enough members to include an honest one have voted for a block, each on its own link.
+// The first honest member to vote for a block cannot have seen so many, and so has verified it.
+func (e *engine) vouchedFor(height int64, hash []byte) bool {
+	_, members := e.cfg.Machine.Members()
+	voters := 0
+	for _, member := range members {
+		if last, ok := e.lastVotes.Load(p2p.PubKeyToID(member.comet())); ok {
+			if vote := last.(*cmtproto.Vote); vote.Height == height && bytes.Equal(vote.BlockID.Hash, hash) {
+				voters++
+			}
+		}
+	}
+	return voters >= witnesses(len(members))
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.

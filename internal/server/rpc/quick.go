@@ -43,6 +43,7 @@ const (
 	// quickWait is how long a request may wait, while those of lower ranks go first.
 	// One that is Finishing may wait twice as long.
 	quickWait = 2 * time.Second
+	quickLate = 60 * time.Millisecond
 	rankBands = 64
 )
 
@@ -192,6 +193,9 @@ func (c *caller) takeTurn(ctx context.Context) {
 	late := c.takeOlder(now, quickWait)
 	c.quick.mu.Unlock()
 
+	if c.OnLate != nil && len(turn) > 0 && now.Sub(turn[len(turn)-1].arrived) > quickLate {
+		c.OnLate()
+	}
 	shedAll(late)
 	calls, requests := make([]Call, len(turn)), make([][]byte, len(turn))
 	for i, r := range turn {

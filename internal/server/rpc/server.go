@@ -32,6 +32,7 @@ type ServerConfig struct {
 	MaxUnsent   int            // bytes in replies [MaxBuffered]
 	Room        admission.Room // for requests that wait for a processor [the usual]
 	OnShed      func()         // if set, called for each request that is shed unread
+	OnLate      func()         // if set, called when a Quick request has waited over quickLate
 
 	// Quick, if set, takes some requests from the Handler.
 	Quick Quick
