@@ -25,11 +25,8 @@ import (
 const (
 	// Capacity is how many moves are held at most. A whole wave fits, so all members hold the same ones, and each keeps its place.
 	Capacity = 1 << 20
-	// Patience is how near its turn must seem for a caller to wait for its result.
+	// Patience is how long a caller waits for its result.
 	Patience = 4 * time.Second
-	// LongestWait is how long it then waits. To be told "late" costs it the parts that it has, a pause, a new signature and another gateway's handshake.
-	// Any longer, and a move would be held beyond its life.
-	LongestWait = life - Patience
 
 	maxWaiters = 4 // for one move, which a client may send through several gateways
 	// life is how long a move is held after it was last sent, so that a council that was stalled does not act on old news.
@@ -74,8 +71,6 @@ type Queue struct {
 	arrived, settled, filled chan struct{} // signal the loops of Run
 	size                     atomic.Int64  // of held
 	pace                     pace
-	trails                   atomic.Bool
-	lateAt                   atomic.Pointer[time.Time]
 
 	mu         sync.RWMutex
 	held       map[name]*held
@@ -227,11 +222,7 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, 
 	if hint := h.due.Sub(now); hint > Patience {
 		return Result{Verdict: Late, Retry: hint}
 	}
-	wait := LongestWait
-	if !h.due.IsZero() { // It has been put off, and its hints must fit in the life of its move.
-		wait = Patience
-	}
-	h.waiters = append(h.waiters, waiter{done, now.Add(wait)})
+	h.waiters = append(h.waiters, waiter{done, now.Add(Patience)})
 	return Result{}
 }
 

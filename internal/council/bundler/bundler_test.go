@@ -361,12 +361,12 @@ func TestAStalledCouncilTellsCallersAndForgetsTheirMoves(t *testing.T) {
 		time.Sleep(2*time.Second + tick)
 		d.want("a move whose time is up", ageing, Late)
 		d.want("the other", fresh, 0)
-		time.Sleep(LongestWait - 2*time.Second)
+		time.Sleep(Patience - 2*time.Second)
 		d.want("after its patience", fresh, Late)
 		if _, list := d.proposal(); len(list) != 1 || d.woken.Load() < int64(Patience/tick) {
 			t.Errorf("it proposes %d, after %d wakes", len(list), d.woken.Load())
 		}
-		time.Sleep(life - LongestWait)
+		time.Sleep(life - Patience)
 		woken := d.woken.Load()
 		time.Sleep(time.Minute)
 		if _, list := d.proposal(); len(list) != 0 || d.Len() != 0 || d.woken.Load() != woken {

@@ -46,24 +46,6 @@ func (q *Queue) wake() {
 	}
 }
 
-// A member that is short of processors may still be needed for a quorum, and for its part of each home's key. Signatures are the one
-// thing that others can check for it. Those who vote first never trail, so some always go on.
-const (
-	lateFor     = 3 * time.Second
-	longestRest = time.Second // between batches
-)
-
-// Trails notes whether others had voted for the last proposal before this member could look at it.
-func (q *Queue) Trails(does bool) { q.trails.Store(does) }
-
-// NoteLate notes that a request has had to wait for a processor.
-func (q *Queue) NoteLate() { q.lateAt.Store(new(time.Now())) }
-
-func (q *Queue) leavesItToOthers() bool {
-	late := q.lateAt.Load()
-	return q.trails.Load() && late != nil && time.Since(*late) < lateFor
-}
-
 func (q *Queue) keepVerifying(ctx context.Context) {
 	workers := max(1, runtime.GOMAXPROCS(0)/2) // The rest are for answers, and for consensus.
 	for {
@@ -71,8 +53,6 @@ func (q *Queue) keepVerifying(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-q.arrived:
-		}
-		for began := time.Now(); q.leavesItToOthers() && time.Since(began) < longestRest && host.Sleep(ctx, tick); {
 		}
 		idle, taken := !q.Waiting(), q.takeUnverified(workers*batchSize)
 		var wg sync.WaitGroup

@@ -1,15 +1,12 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/p2p"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
@@ -57,31 +54,12 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	vouched := func() bool { return e.vouchedFor(r.Height, r.Hash) }
-	if e.cfg.Trails != nil {
-		e.cfg.Trails(vouched())
-	}
-	if err := e.pool.verifyUnless(r.Txs, vouched); err != nil {
+	if err := e.pool.verifyAll(r.Txs); err != nil {
 		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
 	} else if e.mayVote(r.Height, 0, r.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
-}
-
-// vouchedFor reports whether enough members to include an honest one have voted for a block, each on its own link.
-// The first honest member to vote for a block cannot have seen so many, and so has verified it.
-func (e *engine) vouchedFor(height int64, hash []byte) bool {
-	_, members := e.cfg.Machine.Members()
-	voters := 0
-	for _, member := range members {
-		if last, ok := e.lastVotes.Load(p2p.PubKeyToID(member.comet())); ok {
-			if vote := last.(*cmtproto.Vote); vote.Height == height && bytes.Equal(vote.BlockID.Hash, hash) {
-				voters++
-			}
-		}
-	}
-	return voters >= witnesses(len(members))
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
@@ -112,26 +90,13 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	}
 	e.weight += e.lastSize
 
-	// Do not wait for a proposer that is down or behind, or each of its turns would cost a whole timeout.
+	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
 	proposer := Key(before.NextValidators.GetProposer().PubKey.Bytes())
 	s := e.heardInEra()[proposer]
-	e.proposerDown = proposer != e.self && (s == nil || !s.Ready || !e.hasVoted(proposer, r.Height))
+	e.proposerDown = proposer != e.self && (s == nil || !s.Ready)
 	e.pace()
 	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
-}
-
-// hasVoted reports whether a member has been seen to vote at the height that is being decided. CometBFT must be calling.
-func (e *engine) hasVoted(member Key, height int64) bool {
-	now := e.signer.state
-	if now.Height != height || now.Votes == nil { // It is a replay.
-		return true
-	}
-	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(member.comet())); ok && vote.(*cmtproto.Vote).Height >= height {
-		return true
-	}
-	index, _ := now.Validators.GetByAddress(member.comet().Address())
-	return index < 0 || now.Votes.Prevotes(now.Round).GetByIndex(index) != nil || now.Votes.Precommits(now.Round).GetByIndex(index) != nil
 }
 
 // rest counts a block, and returns how long to wait before the next.

@@ -142,8 +142,6 @@ type Config struct {
 	Grew func(version uint64) bool
 	// TooOld, if not nil, returns an error once the Machine has reached rules that it does not know. No later block is applied.
 	TooOld func() error
-	// Trails, if not nil, is told of each proposal whether an honest member had voted for it before this one could look at it.
-	Trails func(bool)
 	// Earlier, if not nil, opens a chain that an earlier program began.
 	Earlier Earlier
 

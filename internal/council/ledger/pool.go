@@ -191,22 +191,11 @@ func admissible(entry []byte, verify func([]byte) error) error {
 
 // verifyAll checks the entries of a proposed block, except those already checked.
 func (p *pool) verifyAll(entries [][]byte) error {
-	return p.verifyUnless(entries, func() bool { return false })
-}
-
-// verifyUnless is verifyAll, but stops once an honest member is known to have done that.
-func (p *pool) verifyUnless(entries [][]byte, vouched func() bool) error {
-	if vouched() {
-		return nil
-	}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	unchecked := slices.DeleteFunc(slices.Clone(entries), func(entry []byte) bool { return p.holds(entry) })
 	for some := range groups(unchecked, verifiedTogether) {
 		g.Go(func() (err error) {
-			if vouched() {
-				return nil
-			}
 			verify := p.machine.Verify
 			if p.machine.VerifyAll(some) {
 				verify = func([]byte) error { return nil }

@@ -1,9 +1,7 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -43,7 +41,6 @@ const (
 	// quickWait is how long a request may wait, while those of lower ranks go first.
 	// One that is Finishing may wait twice as long.
 	quickWait = 2 * time.Second
-	quickLate = 60 * time.Millisecond
 	rankBands = 64
 )
 
@@ -123,41 +120,6 @@ func (l *lane) take(list []quickRequest, most int, by time.Time) []quickRequest 
 	return list
 }
 
-// mostShifted bounds the work of one withdrawal. Those that are withdrawn are usually among the oldest.
-const mostShifted = 256
-
-// remove takes out a request that still waits, and reports whether it did. A Pool's IDs ascend, but for their ranks.
-func (l *lane) remove(id uint64) bool {
-	if l.len == 0 {
-		return false
-	}
-	const serial = 1<<rankShift - 1
-	band := &l.bands[int(id>>rankShift)*rankBands>>16]
-	i, found := slices.BinarySearchFunc(*band, id, func(r quickRequest, id uint64) int { return cmp.Compare(r.id&serial, id&serial) })
-	if !found || (*band)[i].id != id || i > mostShifted {
-		return false
-	}
-	copy((*band)[1:], (*band)[:i])
-	(*band)[0] = quickRequest{}
-	if *band, l.len = (*band)[1:], l.len-1; len(*band) == 0 {
-		*band = nil
-	}
-	return true
-}
-
-// withdrawQuick drops a request that its gateway no longer awaits, since enough other servers have answered.
-func (c *caller) withdrawQuick(id uint64) {
-	c.quick.mu.Lock()
-	found := c.lanes[Beginning].remove(id) || c.lanes[Continuing].remove(id) || c.lanes[Finishing].remove(id)
-	if found {
-		c.quick.places.Give(c.owner, 1)
-	}
-	c.quick.mu.Unlock()
-	if found {
-		c.answer(kindRefused, id, nil)
-	}
-}
-
 // queueQuick queues a request, or sheds it.
 func (c *caller) queueQuick(ctx context.Context, lane Lane, id uint64, request []byte) {
 	r := quickRequest{Call{c, id}, request, time.Now()}
@@ -193,9 +155,6 @@ func (c *caller) takeTurn(ctx context.Context) {
 	late := c.takeOlder(now, quickWait)
 	c.quick.mu.Unlock()
 
-	if c.OnLate != nil && len(turn) > 0 && now.Sub(turn[len(turn)-1].arrived) > quickLate {
-		c.OnLate()
-	}
 	shedAll(late)
 	calls, requests := make([]Call, len(turn)), make([][]byte, len(turn))
 	for i, r := range turn {

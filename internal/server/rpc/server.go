@@ -32,7 +32,6 @@ type ServerConfig struct {
 	MaxUnsent   int            // bytes in replies [MaxBuffered]
 	Room        admission.Room // for requests that wait for a processor [the usual]
 	OnShed      func()         // if set, called for each request that is shed unread
-	OnLate      func()         // if set, called when a Quick request has waited over quickLate
 
 	// Quick, if set, takes some requests from the Handler.
 	Quick Quick
@@ -126,7 +125,6 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	}
 	if h.kind == kindWithdraw && h.size == 0 {
 		c.queued.withdraw(h.id)
-		c.withdrawQuick(h.id)
 		return nil
 	}
 	switch c.open.Add(1); {
