@@ -1,7 +1,8 @@
 // Package bundler holds the short moves that a member has been sent, until a block has them.
 //
-// Gateways send each move to every member, so none is gossiped. Each member verifies its own in batches, ahead of
-// consensus, and whoever proposes a block bundles those that it holds. A proposer that leaves one out only delays it until the next.
+// Gateways send each move to every member, so none is gossiped. Whoever proposes a block verifies the signatures of those that
+// it holds, and bundles them. A proposer that leaves one out only delays it until the next. The others need a signature only
+// for a move that its owner has not sent them too.
 //
 // It trusts its caller to know who asks. It trusts no proposer, and keeps nothing on disk.
 package bundler
@@ -18,7 +19,6 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
-	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -72,12 +72,11 @@ type Queue struct {
 	size                     atomic.Int64  // of held
 	pace                     pace
 
-	mu         sync.RWMutex
-	held       map[name]*held
-	order      []*held // oldest first. Those that have gone are cleared out from time to time
-	unverified []*held // likewise
-	verified   int     // how many could be proposed
-	decided    []decision
+	mu        sync.RWMutex
+	held      map[name]*held
+	order     []*held // oldest first. Those that have gone are cleared out from time to time
+	undecided int     // how many could be proposed
+	decided   []decision
 }
 
 // A name tells moves apart. It has the signer, so that nobody can displace another's.
@@ -91,7 +90,6 @@ func nameOf(m *message.ShortMove) name { return name{m.From, m.Spare} }
 type held struct {
 	move    *message.ShortMove // the latest that was signed, unless that only repeats it
 	stage   stage
-	queued  bool      // it is in Queue.unverified
 	due     time.Time // when its owner was told to come back, if ever
 	until   time.Time // when it is forgotten
 	waiters []waiter  // oldest first
@@ -139,7 +137,7 @@ func New(cfg Config) *Queue {
 // Submit has the ledger decide a move that is paid for with spare, and calls done once: at once, or else from Run.
 // Done must not block. Submit waits only to read the state, and keeps m.
 //
-// The caller must know that whoever asks holds both keys, since a result is given without a look at the signature if it can be.
+// The caller must know that whoever asks holds both keys, and sent all of m. That stands in for the signature, unless this member proposes the move.
 func (q *Queue) Submit(m *message.ShortMove, spare record.Key, done func(Result)) {
 	result, now := Result{Verdict: Forged}, q.cfg.Now()
 	if m.Spends(spare) {
@@ -197,12 +195,12 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, 
 	case h == nil && len(q.held) >= Capacity:
 		return Result{Verdict: Busy}
 	case h == nil:
-		h = &held{move: m, spare: spare, latest: m.Time, expires: now.Add(left)}
+		h = &held{move: m, stage: gone, spare: spare, latest: m.Time, expires: now.Add(left)}
 		q.held[nameOf(m)], q.order = h, append(q.order, h)
 		if q.size.Add(1) == 1 {
 			host.Wake(q.filled)
 		}
-		q.queue(h)
+		q.enter(h, unverified)
 		if turn := q.turnAfter(q.Len()); turn > Patience {
 			h.putOff(now, turn)
 		}
@@ -213,7 +211,7 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, 
 		h.latest = m.Time
 		if !h.repeats(m, now) {
 			h.move, h.expires = m, now.Add(left)
-			q.queue(h)
+			q.enter(h, unverified)
 		}
 	}
 	if !m.Time.Before(h.latest) {
@@ -231,21 +229,16 @@ func (h *held) keep(now time.Time, d time.Duration) {
 	h.until = now.Add(min(max(d, h.until.Sub(now)), h.expires.Sub(now)))
 }
 
-// queue has a move verified. It is called with the lock held, and so are enter, giveUp, forget and settle.
-func (q *Queue) queue(h *held) {
-	q.enter(h, unverified)
-	if !h.queued {
-		h.queued, q.unverified = true, append(q.unverified, h)
+// enter is called with the lock held, and so are giveUp, forget and settle.
+func (q *Queue) enter(h *held, next stage) {
+	if next < inBlock && q.undecided == 0 {
 		host.Wake(q.arrived)
 	}
-}
-
-func (q *Queue) enter(h *held, next stage) {
-	if h.stage == verified {
-		q.verified--
+	if h.stage < inBlock {
+		q.undecided--
 	}
-	if next == verified {
-		q.verified++
+	if next < inBlock {
+		q.undecided++
 	}
 	h.stage = next
 }
@@ -289,46 +282,20 @@ func (q *Queue) Delay(more int) time.Duration {
 	return min(q.pace.timeFor(q.Len()+more), Patience).Truncate(tick)
 }
 
-// Waiting reports whether Propose has anything.
+// Waiting reports whether Propose has anything, unless all are forged.
 func (q *Queue) Waiting() bool {
 	q.mu.RLock()
 	defer q.mu.RUnlock()
-	return q.verified > 0
+	return q.undecided > 0
 }
 
-// Propose returns bundles of the oldest verified moves, which take at most so many bytes of a block.
-func (q *Queue) Propose(room int) (entries [][]byte) {
-	const framing, shortest = 8, 132 // of an entry, and of a move
-	for some := range slices.Chunk(q.oldest(room/shortest), state.MaxBundle) {
-		entry := wire.Append(make([]byte, 0, 144*len(some)), &state.Entry{Bundle: some})
-		if room -= len(entry) + framing; room < 0 {
-			break
-		}
-		entries = append(entries, entry)
-	}
-	return entries
-}
-
-func (q *Queue) oldest(limit int) []message.ShortMove {
-	now := time.Now()
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	list := make([]message.ShortMove, 0, min(q.verified, limit))
-	for i := 0; i < len(q.order) && len(list) < cap(list); i++ {
-		if h := q.order[i]; h.stage == verified && now.Before(h.until) {
-			list = append(list, *h.move)
-		}
-	}
-	return list
-}
-
-// Unchecked removes from a proposed bundle the moves whose signatures this member has verified.
+// Unchecked removes from a proposed bundle the moves that this member has been sent too. It knows who sent those, and a signature could show no more.
 func (q *Queue) Unchecked(bundle []message.ShortMove) []message.ShortMove {
 	q.mu.RLock()
 	defer q.mu.RUnlock()
 	return slices.DeleteFunc(bundle, func(m message.ShortMove) bool {
 		h := q.held[nameOf(&m)]
-		return h != nil && h.stage == verified && h.move.Equal(&m)
+		return h != nil && h.stage < inBlock && h.move.Equal(&m)
 	})
 }
 

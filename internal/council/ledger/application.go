@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -54,12 +55,24 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if err := e.pool.verifyAll(r.Txs); err != nil {
+	if err := e.verifyBlock(r); err != nil {
 		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
 	} else if e.mayVote(r.Height, 0, r.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+}
+
+// verifyBlock passes a block that a quorum has prevoted. Members may differ on a hostile proposer's, since each knows other
+// entries at first hand: see Large. If some have locked on it, the rest must not refuse it for ever.
+func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
+	now := e.signer.state
+	for round := int32(0); now.Height == r.Height && round <= now.Round; round++ {
+		if block, ok := now.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(block.Hash, r.Hash) {
+			return nil
+		}
+	}
+	return e.pool.verifyAll(r.Txs)
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.

@@ -80,7 +80,7 @@ type Machine interface {
 	// Members returns who decides the blocks to come, and a version that grows
 	// whenever they or Verify's rules change.
 	Members() (version uint64, keys []Key)
-	// Apply applies a decided block, whose entries all passed Verify in the
+	// Apply applies a decided block, whose entries all passed an honest member's checks in the
 	// state before it. The same entry may be decided more than once. Apply
 	// returns a digest of what it did, so that a member whose state diverges is stopped.
 	// Some of its work may go on afterwards, if nobody can see the state until that is done.
@@ -100,6 +100,7 @@ type Large interface {
 	// Size is about the length of what Save writes. Equal states must give equal sizes.
 	Size() int
 	// VerifyAll is a quicker way to find that some entries all pass Verify. If it is false, they may still do so.
+	// It may do without a signature if this member knows at first hand that the signer sent the entry.
 	VerifyAll(entries [][]byte) bool
 }
 

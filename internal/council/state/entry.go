@@ -153,7 +153,7 @@ func Verify(n *record.Network, raw []byte) error {
 }
 
 // VerifyAll reports whether some entries all pass Verify, and is quicker. If it is false, they may still do so.
-// Unchecked is given each bundle, and may leave out the moves that the caller has verified.
+// Unchecked is given each bundle, and may leave out the moves that the caller knows to be their owners'.
 func VerifyAll(n *record.Network, entries [][]byte, unchecked func([]message.ShortMove) []message.ShortMove) bool {
 	var checks []batch.Check
 	for _, raw := range entries {
