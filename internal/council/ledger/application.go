@@ -8,6 +8,8 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
@@ -103,13 +105,26 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	}
 	e.weight += e.lastSize
 
-	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
+	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout. Nor, while people wait, for one that lags.
 	proposer := Key(before.NextValidators.GetProposer().PubKey.Bytes())
 	s := e.heardInEra()[proposer]
-	e.proposerDown = proposer != e.self && (s == nil || !s.Ready)
+	e.proposerDown = proposer != e.self && (s == nil || !s.Ready || e.cfg.Bundler.Waiting() && !e.hasVoted(proposer, r.Height))
 	e.pace()
 	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
+}
+
+// hasVoted reports whether a member has been seen to vote at the height that is being decided. A quorum always has, so its turns are never skipped.
+func (e *engine) hasVoted(member Key, height int64) bool {
+	now := e.signer.state
+	if now.Height != height { // It is a replay.
+		return true
+	}
+	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(member.comet())); ok && vote.(*cmtproto.Vote).Height >= height {
+		return true // and CometBFT may have yet to count that
+	}
+	index, _ := now.Validators.GetByAddress(member.comet().Address())
+	return index < 0 || now.Votes.Prevotes(now.Round).GetByIndex(index) != nil || now.Votes.Precommits(now.Round).GetByIndex(index) != nil
 }
 
 // rest counts a block, and returns how long to wait before the next.
