@@ -150,6 +150,10 @@ func (s *sitting) send(to *recipient, a *ticket.Answer) {
 		to.signed <- a.Reply
 		return
 	}
+	if to.call.Withdrawn() { // Quicker members have answered.
+		to.call.Refuse()
+		return
+	}
 	buffer := replyBuffers.Get().(*[4 << 10]byte)
 	defer replyBuffers.Put(buffer)
 	to.call.Reply(to.replier.Append(buffer[:0], a, s.confirmed, s.roster))

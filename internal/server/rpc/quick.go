@@ -62,18 +62,26 @@ func (k Call) Reply(reply []byte) {
 		k.c.conn.MarkProven()
 	}
 	k.c.quick.backlog.Served()
-	k.c.answer(kindReply, k.id, reply)
+	k.end(kindReply, reply)
+}
+
+// Withdrawn reports whether the caller no longer waits for a reply. Refuse is then the cheapest.
+func (k Call) Withdrawn() bool { return k.c.queued.isWithdrawn(k.id) }
+
+func (k Call) end(how kind, body []byte) {
+	k.c.queued.remove(k.id)
+	k.c.answer(how, k.id, body)
 }
 
 // Refuse says that the request made no sense.
-func (k Call) Refuse() { k.c.answer(kindRefused, k.id, nil) }
+func (k Call) Refuse() { k.end(kindRefused, nil) }
 
 // Shed turns the request away with a hint.
 func (k Call) Shed() {
 	if k.c.OnShed != nil {
 		k.c.OnShed()
 	}
-	k.c.answer(kindBusy, k.id, encodeHint(k.c.quick.backlog.Hint()))
+	k.end(kindBusy, encodeHint(k.c.quick.backlog.Hint()))
 }
 
 // lanes is what all connections' lanes share.
@@ -123,6 +131,7 @@ func (l *lane) take(list []quickRequest, most int, by time.Time) []quickRequest 
 // queueQuick queues a request, or sheds it.
 func (c *caller) queueQuick(ctx context.Context, lane Lane, id uint64, request []byte) {
 	r := quickRequest{Call{c, id}, request, time.Now()}
+	c.queued.add(id)
 	c.quick.mu.Lock()
 	admitted, first := c.quick.places.Take(c.owner, r.Rank()), !c.hasTurn
 	if admitted {
@@ -156,9 +165,13 @@ func (c *caller) takeTurn(ctx context.Context) {
 	c.quick.mu.Unlock()
 
 	shedAll(late)
-	calls, requests := make([]Call, len(turn)), make([][]byte, len(turn))
-	for i, r := range turn {
-		calls[i], requests[i] = r.Call, r.body
+	calls, requests := make([]Call, 0, len(turn)), make([][]byte, 0, len(turn))
+	for _, r := range turn {
+		if r.Withdrawn() {
+			r.Refuse()
+		} else {
+			calls, requests = append(calls, r.Call), append(requests, r.body)
+		}
 	}
 	c.Quick.Answer(ctx, calls, requests)
 
