@@ -8,8 +8,6 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/p2p"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
@@ -42,6 +40,9 @@ func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.Respo
 
 // PrepareProposal gives the Bundler half of the block and whatever the pool leaves, so that neither can starve the other.
 func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	if e.turnIsLost() {
+		return &abci.ResponsePrepareProposal{}, nil
+	}
 	bundles := e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
 	room := r.MaxTxBytes - types.ComputeProtoSizeForTxs(types.ToTxs(bundles))
 	entries := slices.DeleteFunc(r.Txs, func(entry []byte) bool {
@@ -57,6 +58,9 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if e.turnIsLost() {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
 	if err := e.verifyBlock(r); err != nil {
 		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
 	} else if e.mayVote(r.Height, 0, r.Hash) {
@@ -105,26 +109,9 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	}
 	e.weight += e.lastSize
 
-	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout. Nor, while people wait, for one that lags.
-	proposer := Key(before.NextValidators.GetProposer().PubKey.Bytes())
-	s := e.heardInEra()[proposer]
-	e.proposerDown = proposer != e.self && (s == nil || !s.Ready || e.cfg.Bundler.Waiting() && !e.hasVoted(proposer, r.Height))
-	e.pace()
+	e.expectTurn(before.NextValidators, r.Height, 0)
 	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
-}
-
-// hasVoted reports whether a member has been seen to vote at the height that is being decided. A quorum always has, so its turns are never skipped.
-func (e *engine) hasVoted(member Key, height int64) bool {
-	now := e.signer.state
-	if now.Height != height { // It is a replay.
-		return true
-	}
-	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(member.comet())); ok && vote.(*cmtproto.Vote).Height >= height {
-		return true // and CometBFT may have yet to count that
-	}
-	index, _ := now.Validators.GetByAddress(member.comet().Address())
-	return index < 0 || now.Votes.Prevotes(now.Round).GetByIndex(index) != nil || now.Votes.Precommits(now.Round).GetByIndex(index) != nil
 }
 
 // rest counts a block, and returns how long to wait before the next.
@@ -141,7 +128,7 @@ func (e *engine) pace() {
 	// The proposer may still be applying the last block, and the next is likely to be as large.
 	busy := timeFor(e.lastSize)
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip
-	if e.proposerDown {
+	if e.skipsTurn {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose
 	}
 	timing.TimeoutPrevote, timing.TimeoutPrevoteDelta = voteGrowth+2*trip, voteGrowth+trip/2

@@ -61,7 +61,7 @@ type engine struct {
 	pool      *pool
 	signer    *signer
 	linking   sync.Mutex // is held to add a peer
-	lastVotes sync.Map   // of each p2p.ID, the last vote of its own that it sent
+	turnout   turnout
 
 	height   atomic.Int64                       // of the last block applied
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step
@@ -78,12 +78,12 @@ type engine struct {
 	unsound      atomic.Bool    // see unsoundFile
 	snapshotting sync.WaitGroup // while one is being written
 
-	proposerDown bool        // the first of the next block
-	lastSize     int         // of the last block
-	blocksDue    time.Time   // see rest
-	weight       int         // bytes of blocks since the last snapshot, with a minimum for each
-	warned       time.Time   // when step last told the operator why there is no progress
-	saved        *checkpoint // the checkpoint that step last wrote
+	skipsTurn bool        // the next proposer's
+	lastSize  int         // of the last block
+	blocksDue time.Time   // see rest
+	weight    int         // bytes of blocks since the last snapshot, with a minimum for each
+	warned    time.Time   // when step last told the operator why there is no progress
+	saved     *checkpoint // the checkpoint that step last wrote
 
 	signedUpTo     int64 // a height that its votes show to be decided, from when it was opened
 	recovery       recovery
@@ -181,7 +181,7 @@ func (e *engine) replay(ctx context.Context, state sm.State, commit *types.Commi
 	}
 	e.blocks, e.consensus, e.pool.mempool = e.comet.BlockStore(), parts.ConsensusState.(*consensus.State), e.comet.Mempool()
 	e.round.Store(e.consensus.GetRoundState())
-	e.signer.state, e.signer.called = &e.consensus.RoundState, e.pace
+	e.signer.state, e.signer.called = &e.consensus.RoundState, e.expectNextRound
 	e.addGate()
 	return nil
 }

@@ -4,6 +4,7 @@
 //   - phase.go, run.go: the phases that a member goes through after a start
 //   - links.go, peer.go: connections through the host's dialer, and a status that members poll from one another
 //   - pool.go: a fair quota of waiting entries for each member
+//   - turns.go: which proposers are not waited for
 //   - catchup.go, snapshot.go, database.go: fetching the blocks or the snapshot that a member lacks
 //   - audit.go: the check of each snapshot, before older ones are dropped for it
 //   - gate.go, log.go, unstick.go: what keeps other members, or a bad log, from stopping CometBFT

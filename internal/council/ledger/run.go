@@ -12,7 +12,6 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -234,8 +233,8 @@ func (e *engine) describe(s *status, asker Key) {
 	s.Signed = own.standing(own.Height > s.Height)
 	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
-	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(asker.comet())); ok {
-		s.YourVotes[0], _ = vote.(*cmtproto.Vote).Marshal()
+	if vote := e.turnout.of(asker).last; vote != nil { // The asker checks it.
+		s.YourVotes[0], _ = vote.Marshal()
 	}
 	index, _ := rs.Validators.GetByAddress(asker.comet().Address())
 	for round := int32(0); index >= 0 && round <= rs.Votes.Round(); round++ {
