@@ -8,7 +8,6 @@
 package bundler
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -287,16 +286,6 @@ func (q *Queue) Waiting() bool {
 	q.mu.RLock()
 	defer q.mu.RUnlock()
 	return q.undecided > 0
-}
-
-// Unchecked removes from a proposed bundle the moves that this member has been sent too. It knows who sent those, and a signature could show no more.
-func (q *Queue) Unchecked(bundle []message.ShortMove) []message.ShortMove {
-	q.mu.RLock()
-	defer q.mu.RUnlock()
-	return slices.DeleteFunc(bundle, func(m message.ShortMove) bool {
-		h := q.held[nameOf(&m)]
-		return h != nil && h.stage < inBlock && h.move.Equal(&m)
-	})
 }
 
 // Decided is told of bundles that have yet to be applied, so that the next block does not repeat them. Applied must follow.

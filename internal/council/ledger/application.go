@@ -78,6 +78,7 @@ func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
 			return nil
 		}
 	}
+	e.cfg.Bundler.Await(r.Txs)
 	return e.pool.verifyAll(r.Txs)
 }
 

@@ -22,6 +22,8 @@ type tray struct {
 
 func (t *tray) Waiting() bool { return len(t.Propose(maxBlock)) > 0 }
 
+func (t *tray) Await([][]byte) {}
+
 func (t *tray) Propose(room int) (entries [][]byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

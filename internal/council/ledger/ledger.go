@@ -111,10 +111,13 @@ type Bundler interface {
 	Waiting() bool
 	// Propose returns some that pass Verify and fit in so many bytes of a block. It keeps them until they are applied.
 	Propose(room int) [][]byte
+	// Await is called before the entries of a proposed block are verified. It may wait a moment, for those that are still on their way to it.
+	Await(entries [][]byte)
 }
 
 type noBundler struct{}
 
+func (noBundler) Await([][]byte)       {}
 func (noBundler) Waiting() bool        { return false }
 func (noBundler) Propose(int) [][]byte { return nil }
 
