@@ -40,10 +40,10 @@ func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.Respo
 
 // PrepareProposal gives the Bundler half of the block and whatever the pool leaves, so that neither can starve the other.
 func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	if e.turnIsLost() {
-		return &abci.ResponsePrepareProposal{}, nil
+	var bundles [][]byte
+	if !e.trails() {
+		bundles = e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
 	}
-	bundles := e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
 	room := r.MaxTxBytes - types.ComputeProtoSizeForTxs(types.ToTxs(bundles))
 	entries := slices.DeleteFunc(r.Txs, func(entry []byte) bool {
 		if !e.pool.holds(entry) {
@@ -58,7 +58,7 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if e.turnIsLost() {
+	if e.turnIsLost(r.Height, e.signer.state.Round) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	if err := e.verifyBlock(r); err != nil {
@@ -110,7 +110,7 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	}
 	e.weight += e.lastSize
 
-	e.expectTurn(before.NextValidators, r.Height, 0)
+	e.expectTurn(before.NextValidators, r.Height+1, 0)
 	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
 }

@@ -181,7 +181,7 @@ func (e *engine) replay(ctx context.Context, state sm.State, commit *types.Commi
 	}
 	e.blocks, e.consensus, e.pool.mempool = e.comet.BlockStore(), parts.ConsensusState.(*consensus.State), e.comet.Mempool()
 	e.round.Store(e.consensus.GetRoundState())
-	e.signer.state, e.signer.called = &e.consensus.RoundState, e.expectNextRound
+	e.signer.state, e.signer.called = &e.consensus.RoundState, e.voting
 	e.addGate()
 	return nil
 }

@@ -9,11 +9,11 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// Members propose in turn. The turn of one that is down, or short of processors, would cost a whole timeout, so the others
-// vote for no block at once. Each judges that by the votes that it is sent. A wrong guess costs a round, and nothing else.
+// Members propose in turn. The turn of one that is down or far behind would cost a whole timeout, so the others vote for
+// no block at once. One that is slow, but needed for a quorum, makes its turn short. A wrong guess costs time, and nothing else.
 
-// A member is slow for slowFor, once its vote has come slowAfter and a round trip later than the first few.
-const slowAfter, slowFor = 150 * time.Millisecond, 2 * time.Second
+// A vote is overdue once enough others to include an honest one voted so long ago, and a round trip more.
+const overdueAfter = 100 * time.Millisecond
 
 // A turnout has the votes that members have sent of their own. Their links vouch for those, and their signatures are not checked.
 type turnout struct {
@@ -23,10 +23,16 @@ type turnout struct {
 
 type voter struct {
 	last   *cmtproto.Vote
-	height int64     // the highest at which it has voted
-	owes   time.Time // since when enough others have voted at a later one, if they have
-	late   time.Duration
-	lateAt time.Time // when it was last over slowAfter late, and by how much
+	height int64         // the highest at which it has voted
+	late   time.Duration // how late it was there
+	owes   time.Time     // since when enough others have voted at a later one, if they have
+}
+
+func (v voter) owing() time.Duration {
+	if v.owes.IsZero() {
+		return 0
+	}
+	return time.Since(v.owes)
 }
 
 // note takes a member's vote. Once so many have voted at a height, the rest are due to.
@@ -36,32 +42,23 @@ func (t *turnout) note(from p2p.ID, vote *cmtproto.Vote, enough int) {
 	if t.voters == nil {
 		t.voters = map[p2p.ID]voter{}
 	}
-	v, now := t.voters[from], time.Now()
-	if v.last = vote; vote.Height > v.height {
-		if !v.owes.IsZero() && now.Sub(v.owes) > slowAfter {
-			v.late, v.lateAt = now.Sub(v.owes), now
-		}
-		v.height, v.owes = vote.Height, time.Time{}
+	v := t.voters[from]
+	if vote.Height > v.height {
+		v = voter{height: vote.Height, late: v.owing()}
 	}
+	v.last = vote
 	t.voters[from] = v
-	if t.countLocked(func(v voter) bool { return v.height >= vote.Height }) < enough {
-		return
-	}
-	for id, v := range t.voters {
-		if v.height < vote.Height && v.owes.IsZero() {
-			v.owes = now
-			t.voters[id] = v
+	for _, other := range t.voters {
+		if other.height >= vote.Height {
+			enough--
 		}
 	}
-}
-
-func (t *turnout) countLocked(is func(voter) bool) (n int) {
-	for _, v := range t.voters {
-		if is(v) {
-			n++
+	for id, other := range t.voters {
+		if enough <= 0 && other.height < vote.Height && other.owes.IsZero() {
+			other.owes = time.Now()
+			t.voters[id] = other
 		}
 	}
-	return n
 }
 
 func (t *turnout) of(member Key) voter {
@@ -70,41 +67,64 @@ func (t *turnout) of(member Key) voter {
 	return t.voters[p2p.PubKeyToID(member.comet())]
 }
 
-func (v voter) isSlow(trip time.Duration) bool {
-	isLate := !v.owes.IsZero() && time.Since(v.owes) > slowAfter+trip
-	return isLate || time.Since(v.lateAt) < slowFor && v.late > slowAfter+trip
+func (e *engine) noteVote(from p2p.ID, vote *cmtproto.Vote) {
+	e.turnout.note(from, vote, witnesses(len(e.cfg.Peers())))
 }
 
-// expectTurn sets the timeouts for the next round, which follows one at some height. It and the rest of this file may be called only while CometBFT calls.
-func (e *engine) expectTurn(next *types.ValidatorSet, after int64, round int32) {
-	proposer := Key(next.GetProposer().PubKey.Bytes())
-	s, v := e.heardInEra()[proposer], e.turnout.of(proposer)
-	// Under load a member is often a moment behind, and then says that it is not ready.
-	down := v.height < after && (s == nil || !s.Ready)
+func (e *engine) isOverdue(late time.Duration) bool { return late > overdueAfter+e.lag()/lagTrips }
+
+// The rest of this file may be called only while CometBFT calls.
+
+// voting is called as this member is asked for a vote.
+func (e *engine) voting() {
+	now := e.signer.state
+	e.noteVote(p2p.PubKeyToID(e.self.comet()), &cmtproto.Vote{Height: now.Height, Round: -1})
+	e.expectTurn(now.Validators.CopyIncrementProposerPriority(1), now.Height, now.Round+1)
+}
+
+// expectTurn sets the timeouts for the round that comes next.
+func (e *engine) expectTurn(members *types.ValidatorSet, height int64, round int32) {
+	proposer := Key(members.GetProposer().PubKey.Bytes())
+	s := e.heardInEra()[proposer]
+	down := s == nil || !s.Ready
 	switch {
-	case proposer == e.self, int(round) >= witnesses(next.Size()): // so that wrong guesses cannot go on for ever
+	case proposer == e.self, int(round) >= witnesses(members.Size()): // so that wrong guesses cannot go on for ever
+		e.skipsTurn = false
+	case e.turnIsLost(height, round):
+		e.skipsTurn = true
+	case e.hasVoted(proposer): // Under load it is often a moment behind, and then says that it is not ready.
 		e.skipsTurn = false
 	case e.cfg.Bundler.Waiting():
-		e.skipsTurn = down || v.isSlow(e.lag()/lagTrips)
+		e.skipsTurn = down || e.isOverdue(e.turnout.of(proposer).owing())
 	default: // Nobody waits, and it may have entries that only it can propose.
 		e.skipsTurn = down && round == 0
 	}
 	e.pace()
 }
 
-func (e *engine) expectNextRound() {
+// hasVoted reports whether a member has been seen to vote at CometBFT's height.
+func (e *engine) hasVoted(member Key) bool {
 	now := e.signer.state
-	e.expectTurn(now.Validators.CopyIncrementProposerPriority(1), now.Height, now.Round+1)
+	if now.Votes == nil { // Blocks are being replayed.
+		return false
+	}
+	index, _ := now.Validators.GetByAddress(member.comet().Address())
+	return e.turnout.of(member).height >= now.Height || index >= 0 && now.Votes.Prevotes(now.Round).GetByIndex(index) != nil
 }
 
-// turnIsLost reports whether so many have voted for no block that this round can decide none. No work is then spent on one.
-func (e *engine) turnIsLost() bool {
-	now, against := e.signer.state, 0
-	for _, member := range now.Validators.Validators {
-		last := e.turnout.of(Key(member.PubKey.Bytes())).last
-		if last != nil && last.Height == now.Height && last.Round == now.Round && len(last.BlockID.Hash) == 0 {
+// turnIsLost reports whether so many have voted for no block that a round can decide none.
+func (e *engine) turnIsLost(height int64, round int32) bool {
+	members, against := e.cfg.Peers(), 0
+	for _, m := range members {
+		if last := e.turnout.of(m.Key).last; last != nil && last.Height == height && last.Round == round && len(last.BlockID.Hash) == 0 {
 			against++
 		}
 	}
-	return against >= witnesses(now.Validators.Size())
+	return against >= witnesses(len(members))
+}
+
+// trails reports whether this member's last vote was overdue. It then leaves the Bundler's entries, which are dear to propose, to the next.
+func (e *engine) trails() bool {
+	own := e.turnout.of(e.self)
+	return e.isOverdue(max(own.late, own.owing()))
 }
