@@ -18,7 +18,7 @@ const (
 	// A signature costs a third as much in a full batch.
 	batchSize = 256
 	// verifyFor is how long a proposer goes on beginning batches. One that is short of processors then leaves the rest to the next.
-	verifyFor = 100 * time.Millisecond
+	verifyFor = 250 * time.Millisecond
 )
 
 // Propose returns bundles of the oldest moves, which take at most so many bytes of a block.

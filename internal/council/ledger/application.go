@@ -41,7 +41,7 @@ func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.Respo
 // PrepareProposal gives the Bundler half of the block and whatever the pool leaves, so that neither can starve the other.
 func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	var bundles [][]byte
-	if !e.trails() {
+	if !e.skipsTurn && !e.isSpared(e.self) {
 		bundles = e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
 	}
 	room := r.MaxTxBytes - types.ComputeProtoSizeForTxs(types.ToTxs(bundles))
@@ -58,7 +58,7 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if e.turnIsLost(r.Height, e.signer.state.Round) {
+	if e.isFutile() {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	if err := e.verifyBlock(r); err != nil {

@@ -158,6 +158,7 @@ type Ledger struct {
 	cfg       Config
 	migrating *Migrating // which cfg.Machine is
 	audited   Audited
+	meter     *host.Meter // while it runs
 	self      Key
 	cert      tls.Certificate
 	client    *http.Transport // takes a member's key, in hex, for a host's name
@@ -198,6 +199,9 @@ func New(cfg Config) (_ *Ledger, err error) {
 // failure, such as a full disk, it keeps starting afresh from what the disk holds.
 func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 	defer l.migrating.Close()
+	meter, done := l.cfg.Host.OpenMeter()
+	defer done()
+	l.meter = meter
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { l.serve(ctx, ln) })

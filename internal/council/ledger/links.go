@@ -55,6 +55,7 @@ type status struct {
 	Chain        string // empty, like all below, until it has loaded a state
 	Ready, Eager bool   // Eager: it is trying to decide another block
 	Unsure       bool   // it has started, and its disk may be old
+	Starved      bool   // it is short of processors
 	Base, Height int64  // the first and the last of its blocks
 	Tip, Lacking []byte // checkpoints: its own last, and one that its chain lacks
 	Snapshots    []snapshot

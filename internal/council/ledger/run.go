@@ -224,6 +224,7 @@ func (e *engine) describe(s *status, asker Key) {
 	}
 	s.Unsure = !e.sure.Load() // first, so that the checkpoints below include those that made it sure
 	s.Chain, s.Ready, s.Base, s.Height = e.Chain, e.Ready(), e.blocks.Base(), e.height.Load()
+	s.Starved = e.isStarved()
 	s.Tip, s.Lacking, s.Snapshots = e.tip(), e.lacking().bytes(), e.snapshots()
 	for _, snap := range s.Snapshots {
 		s.Seals = append(s.Seals, e.seal(snap))

@@ -9,11 +9,15 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// Members propose in turn. The turn of one that is down or far behind would cost a whole timeout, so the others vote for
-// no block at once. One that is slow, but needed for a quorum, makes its turn short. A wrong guess costs time, and nothing else.
+// Members propose in turn. The turn of one that is down, far behind or short of processors would cost a whole
+// timeout, so all vote for no block at once. A wrong guess costs time, and nothing else.
 
-// A vote is overdue once enough others to include an honest one voted so long ago, and a round trip more.
-const overdueAfter = 100 * time.Millisecond
+const (
+	// A vote is overdue once enough others to include an honest one voted so long ago, and a round trip more.
+	overdueAfter = 100 * time.Millisecond
+	// starvedOver is the period by which a member says whether it is short of processors.
+	starvedOver = 2 * time.Second
+)
 
 // A turnout has the votes that members have sent of their own. Their links vouch for those, and their signatures are not checked.
 type turnout struct {
@@ -23,9 +27,8 @@ type turnout struct {
 
 type voter struct {
 	last   *cmtproto.Vote
-	height int64         // the highest at which it has voted
-	late   time.Duration // how late it was there
-	owes   time.Time     // since when enough others have voted at a later one, if they have
+	height int64     // the highest at which it has voted
+	owes   time.Time // since when enough others have voted at a later one, if they have
 }
 
 func (v voter) owing() time.Duration {
@@ -44,7 +47,7 @@ func (t *turnout) note(from p2p.ID, vote *cmtproto.Vote, enough int) {
 	}
 	v := t.voters[from]
 	if vote.Height > v.height {
-		v = voter{height: vote.Height, late: v.owing()}
+		v = voter{height: vote.Height}
 	}
 	v.last = vote
 	t.voters[from] = v
@@ -67,18 +70,28 @@ func (t *turnout) of(member Key) voter {
 	return t.voters[p2p.PubKeyToID(member.comet())]
 }
 
-func (e *engine) noteVote(from p2p.ID, vote *cmtproto.Vote) {
-	e.turnout.note(from, vote, witnesses(len(e.cfg.Peers())))
-}
+func (l *Ledger) isStarved() bool { return l.meter.Last(starvedOver).Starved() }
 
-func (e *engine) isOverdue(late time.Duration) bool { return late > overdueAfter+e.lag()/lagTrips }
+// isSpared reports whether a member says that it is short of processors, while enough to include an honest one say that they are not.
+// It then leaves the Bundler's entries to those, since they are dear to propose.
+func (e *engine) isSpared(member Key) bool {
+	starved, sound := map[Key]bool{e.self: e.isStarved()}, 0
+	for key, s := range e.heardInEra() {
+		starved[key] = s.Starved
+	}
+	for _, is := range starved {
+		if !is {
+			sound++
+		}
+	}
+	return starved[member] && sound >= witnesses(len(e.cfg.Peers()))
+}
 
 // The rest of this file may be called only while CometBFT calls.
 
 // voting is called as this member is asked for a vote.
 func (e *engine) voting() {
 	now := e.signer.state
-	e.noteVote(p2p.PubKeyToID(e.self.comet()), &cmtproto.Vote{Height: now.Height, Round: -1})
 	e.expectTurn(now.Validators.CopyIncrementProposerPriority(1), now.Height, now.Round+1)
 }
 
@@ -88,14 +101,14 @@ func (e *engine) expectTurn(members *types.ValidatorSet, height int64, round int
 	s := e.heardInEra()[proposer]
 	down := s == nil || !s.Ready
 	switch {
-	case proposer == e.self, int(round) >= witnesses(members.Size()): // so that wrong guesses cannot go on for ever
+	case int(round) >= witnesses(members.Size()): // so that wrong guesses cannot go on for ever
 		e.skipsTurn = false
-	case e.turnIsLost(height, round):
+	case e.turnIsLost(height, round), e.cfg.Bundler.Waiting() && e.isSpared(proposer):
 		e.skipsTurn = true
-	case e.hasVoted(proposer): // Under load it is often a moment behind, and then says that it is not ready.
+	case proposer == e.self, e.hasVoted(proposer): // Under load it is often a moment behind, and then says that it is not ready.
 		e.skipsTurn = false
 	case e.cfg.Bundler.Waiting():
-		e.skipsTurn = down || e.isOverdue(e.turnout.of(proposer).owing())
+		e.skipsTurn = down || e.turnout.of(proposer).owing() > overdueAfter+e.lag()/lagTrips
 	default: // Nobody waits, and it may have entries that only it can propose.
 		e.skipsTurn = down && round == 0
 	}
@@ -123,8 +136,8 @@ func (e *engine) turnIsLost(height int64, round int32) bool {
 	return against >= witnesses(len(members))
 }
 
-// trails reports whether this member's last vote was overdue. It then leaves the Bundler's entries, which are dear to propose, to the next.
-func (e *engine) trails() bool {
-	own := e.turnout.of(e.self)
-	return e.isOverdue(max(own.late, own.owing()))
+// isFutile reports whether the others will not vote for the block that has been proposed. To join them ends the round sooner.
+func (e *engine) isFutile() bool {
+	now := e.signer.state
+	return e.turnIsLost(now.Height, now.Round) || e.skipsTurn && e.isSpared(Key(now.Validators.GetProposer().PubKey.Bytes()))
 }
