@@ -130,7 +130,7 @@ func (e *engine) pace() {
 	busy := timeFor(e.lastSize)
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip
 	if e.skipsTurn {
-		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose
+		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, 0
 	}
 	timing.TimeoutPrevote, timing.TimeoutPrevoteDelta = voteGrowth+2*trip, voteGrowth+trip/2
 	timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = voteGrowth/10+trip/2, voteGrowth+trip/2

@@ -7,6 +7,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // Members propose in turn. The turn of one that is down, far behind or short of processors would cost a whole
@@ -15,8 +17,8 @@ import (
 const (
 	// A vote is overdue once enough others to include an honest one voted so long ago, and a round trip more.
 	overdueAfter = 100 * time.Millisecond
-	// starvedOver is the period by which a member says whether it is short of processors.
-	starvedOver = 2 * time.Second
+	// A member says that it is starved if it was for one of the last few periods. A wave's moves follow its questions after a lull.
+	starvedOver, starvedPeriods = 2 * time.Second, 4
 )
 
 // A turnout has the votes that members have sent of their own. Their links vouch for those, and their signatures are not checked.
@@ -70,7 +72,14 @@ func (t *turnout) of(member Key) voter {
 	return t.voters[p2p.PubKeyToID(member.comet())]
 }
 
-func (l *Ledger) isStarved() bool { return l.meter.Last(starvedOver).Starved() }
+func (l *Ledger) isStarved() bool {
+	for i, end := 0, host.Steady(); i < starvedPeriods; i, end = i+1, end.Add(-starvedOver) {
+		if l.meter.Between(end.Add(-starvedOver), end).Starved() {
+			return true
+		}
+	}
+	return false
+}
 
 // isSpared reports whether a member says that it is short of processors, while enough to include an honest one say that they are not.
 // It then leaves the Bundler's entries to those, since they are dear to propose.
