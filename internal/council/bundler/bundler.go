@@ -281,11 +281,11 @@ func (q *Queue) Delay(more int) time.Duration {
 	return min(q.pace.timeFor(q.Len()+more), Patience).Truncate(tick)
 }
 
-// Waiting reports whether Propose has anything, unless all are forged.
-func (q *Queue) Waiting() bool {
+// Waiting returns about how many bytes Propose has, unless some are forged.
+func (q *Queue) Waiting() int {
 	q.mu.RLock()
 	defer q.mu.RUnlock()
-	return q.undecided > 0
+	return q.undecided * shortestMove
 }
 
 // Decided is told of bundles that have yet to be applied, so that the next block does not repeat them. Applied must follow.

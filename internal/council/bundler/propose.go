@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	shortestMove = 132 // bytes
 	// A signature costs a third as much in a full batch.
 	batchSize = 256
 	// verifyFor is how long a proposer goes on beginning batches. One that is short of processors then leaves the rest to the next.
@@ -24,8 +25,8 @@ const (
 // Propose returns bundles of the oldest moves, which take at most so many bytes of a block.
 // It verifies them, so that even a member that was sent none of them will vote for the block.
 func (q *Queue) Propose(room int) (entries [][]byte) {
-	const framing, shortest = 8, 132 // of an entry, and of a move
-	oldest := q.oldest(room / shortest)
+	const framing = 8 // of an entry
+	oldest := q.oldest(room / shortestMove)
 	q.verifyInTime(oldest)
 	list := make([]message.ShortMove, 0, len(oldest))
 	for _, c := range oldest {

@@ -29,7 +29,7 @@ func (q *Queue) Run(ctx context.Context) {
 }
 
 func (q *Queue) wake() {
-	if q.Waiting() {
+	if q.Waiting() > 0 {
 		q.cfg.Wake()
 	}
 }

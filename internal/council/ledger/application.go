@@ -31,7 +31,7 @@ func (e *engine) InitChain(context.Context, *abci.RequestInitChain) (*abci.Respo
 
 // CheckTx accepts what the pool has verified, and the empty entry of pool.wake. That stays for as long as the Bundler has entries.
 func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	wake := len(r.Tx) == 0 && (r.Type == abci.CheckTxType_New || e.cfg.Bundler.Waiting())
+	wake := len(r.Tx) == 0 && (r.Type == abci.CheckTxType_New || e.cfg.Bundler.Waiting() > 0)
 	if wake || e.pool.holds(r.Tx) {
 		return &abci.ResponseCheckTx{}, nil
 	}
@@ -126,8 +126,11 @@ func (e *engine) rest() time.Duration {
 // before it leaves. They are guarded by its lock, so it may be called only while CometBFT calls, or before it starts.
 func (e *engine) pace() {
 	timing, trip := e.config.Consensus, e.lag()/lagTrips+time.Duration(e.signer.disk.Load())
-	// The proposer may still be applying the last block, and the next is likely to be as large.
-	busy := timeFor(e.lastSize)
+	// The proposer may still be applying the last block, and the next is likely to be as large, or to have all that waits.
+	busy := timeFor(min(max(e.lastSize, e.cfg.Bundler.Waiting()), maxBlock))
+	if e.isStarved() { // It has yet to read what waits, and will be slow to read the block.
+		busy = timeFor(maxBlock)
+	}
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip
 	if e.skipsTurn {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, 0

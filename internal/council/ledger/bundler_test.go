@@ -20,7 +20,7 @@ type tray struct {
 	entries []string
 }
 
-func (t *tray) Waiting() bool { return len(t.Propose(maxBlock)) > 0 }
+func (t *tray) Waiting() int { return len(slices.Concat(t.Propose(maxBlock)...)) }
 
 func (t *tray) Await([][]byte) {}
 

@@ -107,8 +107,8 @@ type Large interface {
 
 // A Bundler holds entries that every member is sent, so that they need no pool. Its methods may be called at any time.
 type Bundler interface {
-	// Waiting reports whether it has any.
-	Waiting() bool
+	// Waiting returns about how many bytes of them it has.
+	Waiting() int
 	// Propose returns some that pass Verify and fit in so many bytes of a block. It keeps them until they are applied.
 	Propose(room int) [][]byte
 	// Await is called before the entries of a proposed block are verified. It may wait a moment, for those that are still on their way to it.
@@ -118,7 +118,7 @@ type Bundler interface {
 type noBundler struct{}
 
 func (noBundler) Await([][]byte)       {}
-func (noBundler) Waiting() bool        { return false }
+func (noBundler) Waiting() int         { return 0 }
 func (noBundler) Propose(int) [][]byte { return nil }
 
 // Config is what a Ledger needs.

@@ -112,11 +112,11 @@ func (e *engine) expectTurn(members *types.ValidatorSet, height int64, round int
 	switch {
 	case int(round) >= witnesses(members.Size()): // so that wrong guesses cannot go on for ever
 		e.skipsTurn = false
-	case e.turnIsLost(height, round), e.cfg.Bundler.Waiting() && e.isSpared(proposer):
+	case e.turnIsLost(height, round), e.cfg.Bundler.Waiting() > 0 && e.isSpared(proposer):
 		e.skipsTurn = true
 	case proposer == e.self, e.hasVoted(proposer): // Under load it is often a moment behind, and then says that it is not ready.
 		e.skipsTurn = false
-	case e.cfg.Bundler.Waiting():
+	case e.cfg.Bundler.Waiting() > 0:
 		e.skipsTurn = down || e.turnout.of(proposer).owing() > overdueAfter+e.lag()/lagTrips
 	default: // Nobody waits, and it may have entries that only it can propose.
 		e.skipsTurn = down && round == 0
