@@ -22,6 +22,7 @@ type tray struct {
 
 func (t *tray) Waiting() int { return len(slices.Concat(t.Propose(maxBlock)...)) }
 
+func (t *tray) Prepare(bool)   {}
 func (t *tray) Await([][]byte) {}
 
 func (t *tray) Propose(room int) (entries [][]byte) {

@@ -104,24 +104,36 @@ func (e *engine) voting() {
 	e.expectTurn(now.Validators.CopyIncrementProposerPriority(1), now.Height, now.Round+1)
 }
 
-// expectTurn sets the timeouts for the round that comes next.
+// expectTurn sets the timeouts for the round that comes next. Only the first few are ever skipped, so that wrong guesses cannot go on for ever.
 func (e *engine) expectTurn(members *types.ValidatorSet, height int64, round int32) {
-	proposer := Key(members.GetProposer().PubKey.Bytes())
-	s := e.heardInEra()[proposer]
+	e.skipsTurn = int(round) < witnesses(members.Size()) && (e.turnIsLost(height, round) || e.skips(proposerOf(members), round))
+	e.pace()
+}
+
+func proposerOf(members *types.ValidatorSet) Key { return Key(members.GetProposer().PubKey.Bytes()) }
+
+func (e *engine) skips(proposer Key, round int32) bool {
+	s, waiting := e.heardInEra()[proposer], e.cfg.Bundler.Waiting() > 0
 	down := s == nil || !s.Ready
 	switch {
-	case int(round) >= witnesses(members.Size()): // so that wrong guesses cannot go on for ever
-		e.skipsTurn = false
-	case e.turnIsLost(height, round), e.cfg.Bundler.Waiting() > 0 && e.isSpared(proposer):
-		e.skipsTurn = true
+	case waiting && e.isSpared(proposer):
+		return true
 	case proposer == e.self, e.hasVoted(proposer): // Under load it is often a moment behind, and then says that it is not ready.
-		e.skipsTurn = false
-	case e.cfg.Bundler.Waiting() > 0:
-		e.skipsTurn = down || e.turnout.of(proposer).owing() > overdueAfter+e.lag()/lagTrips
-	default: // Nobody waits, and it may have entries that only it can propose.
-		e.skipsTurn = down && round == 0
+		return false
+	case waiting:
+		return down || e.turnout.of(proposer).owing() > overdueAfter+e.lag()/lagTrips
 	}
-	e.pace()
+	return down && round == 0 // Nobody waits, and it may have entries that only it can propose.
+}
+
+// proposesAfter reports whether this member has the first turn that will not be skipped, in the block after the one that some members decide.
+func (e *engine) proposesAfter(members *types.ValidatorSet) bool {
+	for round := range int32(witnesses(members.Size())) {
+		if proposer := proposerOf(members.CopyIncrementProposerPriority(round + 1)); !e.skips(proposer, round) {
+			return proposer == e.self && !e.isSpared(e.self)
+		}
+	}
+	return false
 }
 
 // hasVoted reports whether a member has been seen to vote at CometBFT's height.
@@ -148,5 +160,5 @@ func (e *engine) turnIsLost(height int64, round int32) bool {
 // isFutile reports whether the others will not vote for the block that has been proposed. To join them ends the round sooner.
 func (e *engine) isFutile() bool {
 	now := e.signer.state
-	return e.turnIsLost(now.Height, now.Round) || e.skipsTurn && e.isSpared(Key(now.Validators.GetProposer().PubKey.Bytes()))
+	return e.turnIsLost(now.Height, now.Round) || e.skipsTurn && e.isSpared(proposerOf(now.Validators))
 }
