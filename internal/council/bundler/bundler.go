@@ -24,8 +24,11 @@ import (
 const (
 	// Capacity is how many moves are held at most. A whole wave fits, so all members hold the same ones, and each keeps its place.
 	Capacity = 1 << 20
-	// Patience is how long a caller waits for its result.
+	// Patience is how near its turn must seem for a caller to wait for its result.
 	Patience = 4 * time.Second
+	// longestWait is how long it may then wait. To be told "late" costs it the parts that it has, a pause and a new signature.
+	// Any longer, and a move would be held beyond its life.
+	longestWait = life - Patience
 
 	maxWaiters = 4 // for one move, which a client may send through several gateways
 	// life is how long a move is held after it was last sent, so that a council that was stalled does not act on old news.
@@ -46,7 +49,7 @@ const (
 	NoHome                     // there is none to give just now
 	Forged
 	Busy // it was not taken
-	Late // it was not or would not be decided within Patience, and still may be
+	Late // it was not or would not be decided in time, and still may be
 )
 
 // A Result is the end of one caller's wait.
@@ -221,7 +224,11 @@ func (q *Queue) add(m *message.ShortMove, spare record.Key, left time.Duration, 
 	if hint := h.due.Sub(now); hint > Patience {
 		return Result{Verdict: Late, Retry: hint}
 	}
-	h.waiters = append(h.waiters, waiter{done, now.Add(Patience)})
+	wait := longestWait
+	if !h.due.IsZero() { // It has been put off, and its hints must fit in the life of its move.
+		wait = Patience
+	}
+	h.waiters = append(h.waiters, waiter{done, now.Add(wait)})
 	return Result{}
 }
 
