@@ -196,6 +196,7 @@ func (s *sitting) tell(w *asker, v *sight, left bool) {
 
 // answer answers questions that have been held.
 func (s *sitting) answer(askers []*asker) {
+	askers = slices.DeleteFunc(askers, func(w *asker) bool { return w.Request.to.dropIfWithdrawn() })
 	identities := make([]table.Key, len(askers))
 	for i, w := range askers {
 		identities[i] = table.Key(w.Identity[:])

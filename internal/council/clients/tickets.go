@@ -125,6 +125,15 @@ type recipient struct {
 	signed  chan<- message.Reply // has room for it
 }
 
+// dropIfWithdrawn reports whether quicker members have answered, and if so ends the call.
+func (to *recipient) dropIfWithdrawn() bool {
+	withdrawn := to.signed == nil && to.call.Withdrawn()
+	if withdrawn {
+		to.call.Refuse()
+	}
+	return withdrawn
+}
+
 // A sitting gives many answers in a moment, and looks up what they share only once. It must begin after their requests have come.
 type sitting struct {
 	*Desk
@@ -148,10 +157,6 @@ var replyBuffers = sync.Pool{New: func() any { return new([4 << 10]byte) }}
 func (s *sitting) send(to *recipient, a *ticket.Answer) {
 	if to.signed != nil {
 		to.signed <- a.Reply
-		return
-	}
-	if to.call.Withdrawn() { // Quicker members have answered.
-		to.call.Refuse()
 		return
 	}
 	buffer := replyBuffers.Get().(*[4 << 10]byte)
