@@ -138,6 +138,11 @@ func (e *engine) pace() {
 	}
 	timing.TimeoutPrevote, timing.TimeoutPrevoteDelta = voteGrowth+2*trip, voteGrowth+trip/2
 	timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = voteGrowth/10+trip/2, voteGrowth+trip/2
+	if now := e.signer.state; now.Votes != nil {
+		if block, ok := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); ok && block.IsZero() { // No later vote can decide anything.
+			timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = 0, 0
+		}
+	}
 	e.pool.lag.Store(int64(2 * lagTrips * trip))
 }
 
