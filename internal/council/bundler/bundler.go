@@ -102,11 +102,11 @@ type held struct {
 	spare   record.Key
 }
 
-// repeats reports whether m is only h's move signed again, by someone who comes back in time for their turn. It need not be verified.
+// repeats reports whether m is only h's move signed again, by someone who comes back in time for their turn. All members then keep the first.
 func (h *held) repeats(m *message.ShortMove, now time.Time) bool {
 	again := *m
 	again.Time, again.Signature = h.move.Time, h.move.Signature
-	return !h.due.IsZero() && h.stage == verified && h.expires.Sub(now) >= life && h.move.Equal(&again)
+	return !h.due.IsZero() && h.stage < inBlock && h.expires.Sub(now) >= life && h.move.Equal(&again)
 }
 
 type stage uint8

@@ -170,7 +170,7 @@ func TestACrowdIsProposedInOrderAndEachIsToldItsOwnHome(t *testing.T) {
 				}
 			}
 		}
-		if d.Len() != 0 || d.Waiting() {
+		if d.Len() != 0 || d.Waiting() > 0 {
 			t.Error("it still holds some")
 		}
 	})
@@ -232,6 +232,7 @@ func TestAForgerCannotEscapeByChangingItsMove(t *testing.T) {
 			}
 			return d.network
 		}
+		d.Prepare(true)
 		d.submit(0, forgery(0))
 		time.Sleep(Patience)
 		synctest.Wait()
@@ -244,11 +245,10 @@ func TestAForgerCannotEscapeByChangingItsMove(t *testing.T) {
 func TestAVoucherWaitsToBeVerifiedInOnePlace(t *testing.T) {
 	withDesk(t, 1, func(d *desk) {
 		d.submit(0, d.move(0, 0))
-		synctest.Wait() // The next batch now waits for company.
 		for i := range 3 * batchSize {
 			d.submit(0, d.move(0, time.Duration(i+1)*time.Millisecond))
 		}
-		if places := len(d.takeUnverified(Capacity)); places != 1 {
+		if places := len(d.nextUnverified(Capacity)); places != 1 {
 			t.Errorf("it has %d places", places)
 		}
 	})
@@ -289,12 +289,15 @@ func TestAProposerCannotPassOffAChangedMoveAsVerified(t *testing.T) {
 		// A newer move for the same spare does not inherit the verdict.
 		forged := d.move(0, time.Second)
 		forged.Signature[40]++
-		d.submit(0, forged)
 		if state.VerifyAll(d.network, [][]byte{bundleOf(forged)}, d.Unchecked) {
-			t.Error("a forgery passes")
+			t.Error("a forgery passes that its owner has not sent")
 		}
+		d.submit(0, forged)
 		if _, list := d.proposal(); len(list) != 0 {
 			t.Error("it proposes a forgery")
+		}
+		if state.VerifyAll(d.network, [][]byte{bundleOf(forged)}, d.Unchecked) {
+			t.Error("a forgery passes that it has found out")
 		}
 	})
 }
@@ -361,12 +364,12 @@ func TestAStalledCouncilTellsCallersAndForgetsTheirMoves(t *testing.T) {
 		time.Sleep(2*time.Second + tick)
 		d.want("a move whose time is up", ageing, Late)
 		d.want("the other", fresh, 0)
-		time.Sleep(Patience - 2*time.Second)
+		time.Sleep(longestWait - 2*time.Second)
 		d.want("after its patience", fresh, Late)
 		if _, list := d.proposal(); len(list) != 1 || d.woken.Load() < int64(Patience/tick) {
 			t.Errorf("it proposes %d, after %d wakes", len(list), d.woken.Load())
 		}
-		time.Sleep(life - Patience)
+		time.Sleep(life - longestWait)
 		woken := d.woken.Load()
 		time.Sleep(time.Minute)
 		if _, list := d.proposal(); len(list) != 0 || d.Len() != 0 || d.woken.Load() != woken {
@@ -380,7 +383,7 @@ func TestAMoveFarBackKeepsItsPlaceUntilItsOwnerIsDue(t *testing.T) {
 	withDesk(t, 2, func(d *desk) {
 		d.mu.Lock()
 		for range ahead {
-			d.order = append(d.order, &held{stage: unverified, until: time.Now().Add(time.Hour)})
+			d.order = append(d.order, &held{stage: inBlock, until: time.Now().Add(time.Hour)})
 		}
 		d.size.Add(ahead)
 		d.mu.Unlock()

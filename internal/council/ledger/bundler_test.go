@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,14 +19,20 @@ type tray struct {
 	member  *member
 	mu      sync.Mutex
 	entries []string
+	turns   atomic.Int64 // in which it has proposed
 }
 
-func (t *tray) Waiting() int { return len(slices.Concat(t.Propose(maxBlock)...)) }
+func (t *tray) Waiting() int { return len(slices.Concat(t.fitting(maxBlock)...)) }
 
 func (t *tray) Prepare(bool)   {}
 func (t *tray) Await([][]byte) {}
 
-func (t *tray) Propose(room int) (entries [][]byte) {
+func (t *tray) Propose(room int) [][]byte {
+	t.turns.Add(1)
+	return t.fitting(room)
+}
+
+func (t *tray) fitting(room int) (entries [][]byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.entries = slices.DeleteFunc(t.entries, func(entry string) bool { return t.member.machine.Load().holds(entry) })

@@ -173,6 +173,7 @@ type member struct {
 	old     bool // see list
 	tooOld  func() error
 	tray    tray
+	meter   host.Meter
 	wrap    func(*list) Machine // if set, gives the ledger another Machine
 	rate    atomic.Int64        // if set, the bytes a second that each connection it dials brings it
 	addr    atomic.Pointer[string]
@@ -238,7 +239,7 @@ func (c *council) start(which ...int) {
 			Former:  func(key Key) string { return fmt.Sprint(slices.Index(publicKeys(), key)) },
 			Outside: func(_, _ bool) error { return *cmp.Or(c.outside.Load(), new(error)) },
 			Note:    func() []byte { return nil },
-			Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+			Host: &host.Host{Meter: &m.meter, DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 				return c.dial(ctx, m, int(addr[0]-'0'))
 			}},
 			Log: slog.New(slog.NewTextHandler(logWatcher{c}, nil)).With("member", i),

@@ -4,9 +4,13 @@ import (
 	"bufio"
 	"context"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/testbed/memnet"
 )
 
 // A withdrawal races with the start of its request, so rounds go on until one has come in time.
@@ -55,4 +59,54 @@ func TestAWithdrawnRequestIsNotHandledAndSpoilsNoOther(t *testing.T) {
 	if handled.Load() != replies {
 		t.Errorf("%d requests were handled, for %d replies", handled.Load(), replies)
 	}
+}
+
+// A holder takes a second over each turn, and keeps the calls.
+type holder chan Call
+
+func (holder) Lane([]byte) Lane { return Continuing }
+
+func (h holder) Answer(_ context.Context, calls []Call, _ [][]byte) {
+	for _, call := range calls {
+		h <- call
+	}
+	time.Sleep(time.Second)
+}
+
+func TestAWithdrawnQuickRequestIsNotOpenedAndItsHolderIsTold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const addr = "10.0.0.1:1"
+		network, held := memnet.New(time.Millisecond), make(holder, 3)
+		ln, err := network.Host("10.0.0.1").Listen(addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		defer stop()
+		tasks.Go(func() { Serve(ctx, ln, ServerConfig{Quick: held}, echo) })
+		pool := newPool(t, PoolConfig{Dial: network.Host("10.1.0.1").Dial})
+		for _, wait := range []time.Duration{time.Second / 2, time.Second / 2, time.Minute} { // The first is taken at once.
+			tasks.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, wait)
+				defer cancel()
+				for range pool.Forward(ctx, 0, smallBody, []Request{{Addr: addr, Body: []byte{0}, Withdraw: true}}) {
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		if len(held) != 2 {
+			t.Fatalf("%d of three were opened", len(held))
+		}
+		first, last := <-held, <-held
+		if !first.Withdrawn() || last.Withdrawn() {
+			t.Errorf("the first is withdrawn: %v, and the last: %v", first.Withdrawn(), last.Withdrawn())
+		}
+		first.Refuse()
+		if last.Reply(nil); len(last.c.queued.withdrawn) > 0 {
+			t.Error("calls that have ended are remembered")
+		}
+	})
 }
