@@ -430,6 +430,9 @@ func (c *council) setDisk(i int, from string) {
 
 func (c *council) copyDisk(i int) string {
 	dir := c.t.TempDir()
+	if err := os.MkdirAll(c.members[i].dir, 0o700); err != nil { // One that was wiped may not have run for long enough to make it.
+		c.t.Fatal(err)
+	}
 	err := os.CopyFS(dir, os.DirFS(c.members[i].dir))
 	if running := c.members[i].addr.Load() != nil; running && errors.Is(err, os.ErrNotExist) {
 		return c.copyDisk(i) // a temporary file was renamed meanwhile
