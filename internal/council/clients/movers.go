@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,9 +54,11 @@ func (d *door) leave(w *mover) {
 
 func (s *sitting) shortMove(opened *ticket.Opened, to recipient) error {
 	m := new(message.ShortMove)
-	if err := wire.UnmarshalPrefix(opened.Body, m); err != nil {
+	sent := ticket.Move{ShortMove: m}
+	if err := wire.UnmarshalPrefix(opened.Body, &sent); err != nil {
 		return err
 	}
+	to.replier.Brief = slices.Contains(sent.Brief, s.id)
 	if m.From != opened.Identity || !m.Spends(opened.Spare) {
 		return record.ErrForged
 	}
@@ -214,6 +217,8 @@ func (d *Desk) answerMovers(movers []*mover, answer *ticket.Answer) {
 	s := d.newSitting()
 	for _, w := range d.moved.take(movers) {
 		d.counts.homeLatency.ObserveSince(w.Request.came)
-		s.send(&w.Request.to, answer)
+		if !w.Request.to.dropIfWithdrawn() {
+			s.send(&w.Request.to, answer)
+		}
 	}
 }
