@@ -129,7 +129,7 @@ func (e *engine) pace() {
 	timing, trip := e.config.Consensus, e.lag()/lagTrips+time.Duration(e.signer.disk.Load())
 	// The proposer may still be applying the last block, and the next is likely to be as large, or to have all that waits.
 	busy := timeFor(min(max(e.lastSize, e.cfg.Bundler.Waiting()), maxBlock))
-	if e.isStarved() { // It has yet to read what waits, and will be slow to read the block.
+	if e.isSpared(e.self) { // It has yet to read what waits, and will be slow to read the block.
 		busy = timeFor(maxBlock)
 	}
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip

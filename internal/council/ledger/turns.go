@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -81,19 +82,19 @@ func (l *Ledger) isStarved() bool {
 	return false
 }
 
-// isSpared reports whether a member says that it is short of processors, while enough to include an honest one say that they are not.
-// It then leaves the Bundler's entries to those, since they are dear to propose.
+// isSpared reports whether a member says that it is short of processors, and no more do than may be faulty. It then leaves the
+// Bundler's entries to the others, since they are dear to propose. If more were spared, hostile members would get most turns.
 func (e *engine) isSpared(member Key) bool {
-	starved, sound := map[Key]bool{e.self: e.isStarved()}, 0
-	for key, s := range e.heardInEra() {
-		starved[key] = s.Starved
+	var starved []Key
+	if e.isStarved() {
+		starved = append(starved, e.self)
 	}
-	for _, is := range starved {
-		if !is {
-			sound++
+	for key, s := range e.heardInEra() {
+		if s.Starved {
+			starved = append(starved, key)
 		}
 	}
-	return starved[member] && sound >= witnesses(len(e.cfg.Peers()))
+	return slices.Contains(starved, member) && len(starved) < witnesses(len(e.cfg.Peers()))
 }
 
 // The rest of this file may be called only while CometBFT calls.

@@ -67,10 +67,10 @@ func TestTwoProposersThatFallBehindCostNoTimeoutWhileMovesWait(t *testing.T) {
 	})
 }
 
-func TestStarvedMembersProposeMovesOnlyIfTooFewOthersCan(t *testing.T) {
+func TestStarvedMembersProposeNoMovesUnlessTheyAreTooMany(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for _, starved := range []int{0, 2, 5} {
+	for _, starved := range []int{0, 2, 3, 7} {
 		fakeclock.Run(t, func(t *testing.T) {
 			c := distantSeven(t)
 			for _, m := range c.members[:starved] {
