@@ -4,6 +4,7 @@
 //   - phase.go, run.go: the phases that a member goes through after a start
 //   - links.go, peer.go: connections through the host's dialer, and a status that members poll from one another
 //   - pool.go: a fair quota of waiting entries for each member
+//   - turns.go: which proposers are not waited for
 //   - catchup.go, snapshot.go, database.go: fetching the blocks or the snapshot that a member lacks
 //   - audit.go: the check of each snapshot, before older ones are dropped for it
 //   - gate.go, log.go, unstick.go: what keeps other members, or a bad log, from stopping CometBFT
@@ -80,7 +81,7 @@ type Machine interface {
 	// Members returns who decides the blocks to come, and a version that grows
 	// whenever they or Verify's rules change.
 	Members() (version uint64, keys []Key)
-	// Apply applies a decided block, whose entries all passed Verify in the
+	// Apply applies a decided block, whose entries all passed an honest member's checks in the
 	// state before it. The same entry may be decided more than once. Apply
 	// returns a digest of what it did, so that a member whose state diverges is stopped.
 	// Some of its work may go on afterwards, if nobody can see the state until that is done.
@@ -100,20 +101,27 @@ type Large interface {
 	// Size is about the length of what Save writes. Equal states must give equal sizes.
 	Size() int
 	// VerifyAll is a quicker way to find that some entries all pass Verify. If it is false, they may still do so.
+	// It may do without a signature if this member knows at first hand that the signer sent the entry.
 	VerifyAll(entries [][]byte) bool
 }
 
 // A Bundler holds entries that every member is sent, so that they need no pool. Its methods may be called at any time.
 type Bundler interface {
-	// Waiting reports whether it has any.
-	Waiting() bool
+	// Waiting returns about how many bytes of them it has.
+	Waiting() int
 	// Propose returns some that pass Verify and fit in so many bytes of a block. It keeps them until they are applied.
 	Propose(room int) [][]byte
+	// Prepare is told after each block whether this member is likely to propose the one after next.
+	Prepare(soon bool)
+	// Await is called before the entries of a proposed block are verified. It may wait a moment, for those that are still on their way to it.
+	Await(entries [][]byte)
 }
 
 type noBundler struct{}
 
-func (noBundler) Waiting() bool        { return false }
+func (noBundler) Prepare(bool)         {}
+func (noBundler) Await([][]byte)       {}
+func (noBundler) Waiting() int         { return 0 }
 func (noBundler) Propose(int) [][]byte { return nil }
 
 // Config is what a Ledger needs.
@@ -153,6 +161,7 @@ type Ledger struct {
 	cfg       Config
 	migrating *Migrating // which cfg.Machine is
 	audited   Audited
+	meter     *host.Meter // while it runs
 	self      Key
 	cert      tls.Certificate
 	client    *http.Transport // takes a member's key, in hex, for a host's name
@@ -193,6 +202,9 @@ func New(cfg Config) (_ *Ledger, err error) {
 // failure, such as a full disk, it keeps starting afresh from what the disk holds.
 func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 	defer l.migrating.Close()
+	meter, done := l.cfg.Host.OpenMeter()
+	defer done()
+	l.meter = meter
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { l.serve(ctx, ln) })
