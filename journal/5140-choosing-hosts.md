@@ -50,3 +50,17 @@ A model that wrote none of this read the changes, and tried the ranking and the 
   Servers have more hosts than in 3341, so part of any gain over that run is not the code's.
 
 A start that was then given up on one machine showed a fault in gathering. One host sent its record while the first's proxy still had the port, and took that proxy's refusal for a receipt. The first then waited three minutes for it. A sender now checks the byte.
+
+## The second rehearsal
+
+It had the same layout, on 23 other hosts, for 16 core-hours, with the speed changes as they stood halfway, and no `--overfull`. **It was valid and clean.** 98.7% had traffic within 8 s, and 87.3% a relay within 15.
+These hosts were faster and far more disturbed: the probe found a tenth or more taken from 15 of them, and the two spares had lost 58%.
+
+- **One host made nearly all of the miss.** It had lost 22% in the probe, and so had a full share of people. In the wave it lost 49%, was full for 8 s, and its people took 22 s at the median. Another had lost 44% in the probe, and lost 4% in the wave. So a probe that is four minutes old ranks hosts only roughly.
+- **Lifelines decide the 8 s.** One cost 8.5 ms a person, and a gateway 9.7, with the crowd's share. The guide's lifeline for 4,000 people on four cores would need 8.5 s for that alone.
+- **Touching memory beforehand cannot help.** A first touch costs these hosts 3 to 4 s a GiB, against 0.3 to 0.5 for a second, and a gateway or lifeline grows by about 0.8 GiB in the wave. But pages that were freed were taken back within 30 to 150 s. The harness leaves that cost in.
+
+**So the rule's numbers changed, before the whole run.** It has 42 portals, 44 gateways and 44 lifelines, and 10 spares. Gateways and lifelines then have 44 hosts, and people 152, which is fifteen times the rehearsals. That is a tenth more gateways and half again as many lifelines as the guide had asked for.
+
+4. Is all of `surge` now valid, and does it meet its targets? Nothing smaller fills the council, or has so many chances of a bad host.
+   We expect it to be valid by about even odds, with no wrong payment, 95% with traffic in 8 s, and 80% with a relay in 15. Starved hosts of phones should be most of the miss, and second rounds the rest.

@@ -32,10 +32,10 @@ order() {
 
 best() { LC_ALL=C sort -k2,2gr -k1,1; }
 
-# Servers are sized as docs/operating.md says. Each member and portal has a host of eight cores, and gateways and lifelines are two to a host.
+# Servers are laid out as docs/operating.md says. Each member and portal has a host of eight cores, and gateways and lifelines are two to a host.
 host() {
 	local bin=$1 dir=$2 address index failed=0
-	local council=${COUNCIL:-7} gateways=${GATEWAYS:-40} portals=${PORTALS:-44} lifelines=${LIFELINES:-30}
+	local council=${COUNCIL:-7} gateways=${GATEWAYS:-44} portals=${PORTALS:-42} lifelines=${LIFELINES:-44}
 	mkdir -p "$dir"
 	"$bin/varnia" probe --for "${PROBE:-20s}" --hosts "@$3" --index "$4" >"$dir/probes"
 	order "$dir/probes" >"$dir/chosen"
