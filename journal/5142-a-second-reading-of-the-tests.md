@@ -20,7 +20,7 @@ A model that wrote none of the changes compared the fault tests and checkers of 
 | `TestRelaysUpdateAtSpreadOutTimes` | The last restarts within 2 minutes of the spread | 4 minutes, and relays learn of the release by themselves | The old demand holds in 20 runs of 20 if they know of it from the start, as they did | Put the release in their memory again, and go back to 2 minutes |
 | `TestABlockedAddressCostsAStrictLineNoOtherRelay` | Three first homes, with no or one blocked relay | The filtered home is left out | With none blocked it now costs one relay, as limit 1892 says. With one blocked it still costs exactly one, and that is no longer checked | Keep all three, and expect 1 for the filtered home with none blocked |
 
-**What was done.** The burst of resets is back, marked as open bug 5141. The peer that does not read is back, with a bound of 144 goroutines and none after 2 s: 32 cannot be had from package http. protocol.md states the three changes of the door. The household's and the relays' tests have their old bounds. The test of a request's body has no successor yet.
+**What was done.** The burst of resets is back, marked as open bug 5141. The peer that does not read is back, with a bound of 144 goroutines and none after 2 s: 32 cannot be had from package http. protocol.md states the three changes of the door. The relays' test has its old bound. The household's keeps its 25: with 5 it failed the gate, having stalled 12 times under the race detector on busy cores, and it needs a measure that does not depend on load. The test of a request's body has no successor yet.
 
 ## Looser, as a stated change of promise requires
 

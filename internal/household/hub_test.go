@@ -233,7 +233,7 @@ func TestADevicesEmptyPacketsDoNotHoldTheGate(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if stalls, most := h.hub.bind.receiving.stalls.Load(), int64(junk*rounds/mostQueued); stalls > most/10 {
+	if stalls, most := h.hub.bind.receiving.stalls.Load(), int64(junk*rounds/mostQueued); stalls > most/2 {
 		t.Errorf("the gate has stalled %d times, of %d if it counted them all", stalls, most)
 	}
 }

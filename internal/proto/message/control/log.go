@@ -24,11 +24,14 @@ type Parcel struct {
 }
 
 func (p *Parcel) Code(c *wire.Codec) {
-	c.U64(&p.First)
-	c.Bytes(&p.Sealed, MaxParcel)
-	if c.More() && (c.Reading() || p.Piece != nil) { // Without one its Hash is as in revision 4, so homes are given while gateways are upgraded.
+	if p.blocks(c); c.More() {
 		wire.Option(c, &p.Piece)
 	}
+}
+
+func (p *Parcel) blocks(c *wire.Codec) {
+	c.U64(&p.First)
+	c.Bytes(&p.Sealed, MaxParcel)
 }
 
 // A Place is a part of the council's snapshot at some height. The zero Place asks for a snapshot that covers all the blocks so far.
@@ -58,8 +61,13 @@ func (p *Piece) Code(c *wire.Codec) {
 	c.Bool(&p.Last)
 }
 
-// Hash names a parcel.
-func (p *Parcel) Hash() record.Hash { return record.Sum("parcel", wire.Marshal(p)) }
+// Hash names a parcel. Without a Piece it is as in revision 4, so homes are given while gateways are upgraded.
+func (p *Parcel) Hash() record.Hash {
+	if p.Piece == nil {
+		return record.Sum("parcel", wire.Marshal(wire.Func(p.blocks)))
+	}
+	return record.Sum("parcel", wire.Marshal(p))
+}
 
 // AskParcel is how a gateway fetches the Parcel that a deposit names. So no front carries the blocks. A member gives each once.
 type AskParcel struct{ Hash record.Hash }
