@@ -784,6 +784,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095).
 - [5092](5092-sold-tls-again.md) Behind a border that stops TLS, people paid three times for `tls`. A look that is seen to be lost is no longer sold (also 4424). The first voucher is open (also 4365).
 - [5120](5120-a-starved-relay-that-does-not-say-it-drops.md) An edit of a test hid a payment to leave a starved relay.
+- [5241](5241-a-fault-during-the-first-good-dial.md) After a wrong clock, a fault got a round trip too little to pass.
 - [4361](4361-a-slow-portal-says-so.md) Portals that stayed slow gave up sound relays.
 - [4364](4364-members-ask-each-other-about-stun.md) Members that had lost their disks denied an outage of STUN.
 - [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.

@@ -80,10 +80,11 @@ var promises = map[string]promise{
 
 // found are the seeds that have shown a fault. Every run tries them.
 var found = map[string][]int{
-	"nobody waits for ever":                    {237, 514, 1664},
-	"nor for one that follows other faults":    {2, 82, 801, 920, 1023, 1369, 5176, 5367},
-	"nor does an outage of the servers":        {585},
-	"a bad line costs no voucher and no relay": {718, 4851, 8193},
+	"nobody waits for ever":                            {237, 514, 1664},
+	"nor for one that follows other faults":            {2, 82, 801, 920, 1023, 1369, 5176, 5367},
+	"nor does an outage of the servers":                {585},
+	"nor for a fault that follows a guess at the time": {711, 1015},
+	"a bad line costs no voucher and no relay":         {718, 4851, 8193},
 }
 
 // brokenIn returns the story of one world if that breaks a promise, or "".

@@ -144,7 +144,11 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	slices.SortStableFunc(rec.Attempts, func(a, b Attempt) int { return a.Began.Compare(b.Began) })
 	// A relay ignores a dial whose timestamp is wrong, and one behind NAT hears none that had no hole. So a fault begins with the first that had its chance.
 	if i := slices.IndexFunc(rec.Attempts, func(a Attempt) bool { return !a.Guessed || a.How == Silent }); i > 0 {
-		rec.Lost = machine.Latest(rec.Lost, rec.Attempts[i].Began)
+		began := rec.Attempts[i].Began
+		if r.reached > tunnel.ReachedNothing { // The address may have answered that one too, and the fault begun only then.
+			began = began.Add(m.roundTrip(r))
+		}
+		rec.Lost = machine.Latest(rec.Lost, began)
 	}
 	if n := len(rec.Attempts); n > 0 && rec.Attempts[n-1].How == Unusable && !r.unusable.IsZero() {
 		rec.Unusable, rec.Lost = true, r.unusable
