@@ -6,10 +6,10 @@
 
 These are the payments' own records from that fifteenth, at 8d042435. Seconds are from the wave, p50; p90; p99.
 
-| first decisions | people | decided |
+| those whose first relay was blocked | people | decided |
 |---|---|---|
-| never starved | 4,228 | about 6.5 on each machine |
-| starved at some time | 1,280 | 14.7; 16.3; 23.4 |
+| never starved | 4,198 | 6.5; 6.7; 6.9 |
+| starved at some time | 1,110 | 14.7; 16.2; 23.3 |
 
 | machine | decided, p50 | its meter had lost | last starved at | late controls | usual round trip | drops |
 |---|---|---|---|---|---|---|
@@ -84,6 +84,28 @@ On the fake clock, 100 worlds each: seconds to the decision, p50 of the first ro
 
 The rows that are starved, or drop, owe their gain to the rule.
 
+## On real processes
+
+`wave`, in turn on 32 virtual cores, by [2750](2750-the-wait-after-the-redesign.md#method)'s method. These are all six runs, and the changes were timed together. None was void, or had a violation or a mistaken move. Seconds are p50; p99. The host was busy in the first two pairs, and more so for the old code, so the last pair is the fairest.
+
+| seed | | online: a relay | those who moved | their decision, `tcp`; `udp`, p50 | those whose relay died | the crowd | held up, s |
+|---|---|---|---|---|---|---|---|
+| 52401 | 8d042435 | 10.1; 18.6 | 12.1; 18.8 | 11.1; 10.5 | 9.7; 10.7 | 1.4; 11.8 | 1,070 |
+| | now | 8.4; **9.6** | 7.9; 10.0 | 6.8; 6.5 | 8.7; 9.2 | 1.3; 7.5 | 606 |
+| 52402 | 8d042435 | 8.7; 11.1 | 10.5; 11.4 | 9.0; 9.0 | 8.4; 9.1 | 1.3; 8.7 | 538 |
+| | now | 8.2; **9.4** | 7.9; 9.5 | 6.7; 6.5 | 8.3; 8.9 | 1.3; 7.3 | 80 |
+| 52403 | 8d042435 | 8.5; 10.9 | 10.0; 11.0 | 8.8; 8.8 | 8.3; 9.0 | 1.3; 8.6 | 4 |
+| | now | 8.0; **9.0** | 7.9; 9.2 | 6.8; 6.6 | 8.1; 8.9 | 1.3; 7.2 | 8 |
+
+So 5121's guess was right: about nine in ten of those who moved had been starved at some time. **The target of 8 s is missed.** The floor, a move and a connection make 7.8 s, and those whose relay died take 8.9. The last who moved had one to three late controls, which cost about 1.5 s.
+
+A second fifteenth ran on worse machines, with the rule and other changes to the servers. On nine of its ten machines of phones the first decision came at 6.5 to 6.9 s at the median. The tenth lost half of its time to its host, and took 25 s. So 87.3% had a relay in 15 s.
+
+| tried for that machine, on the fake clock | result | kept |
+|---|---|---|
+| Put off trials and questions while a relay on UDP cannot be judged | 31 requests for 32, and p90 up to 2 s later | no |
+| No rest after a control that the client's own stall made late, and less slack between trials | With stalls of up to 2 s, p90 26 s for 33. With 1.2 s, 14.6 for 15.3 | no: it adds work to a machine that has none to spare |
+
 ## Tests
 
 Two new promises of the random worlds each catch a planted flaw: "nor for a fault whose end it is slow to read", and "nor for a fault on both sides of its own drops". "Nor on a machine that is starved" is unchanged. `TestLatenessIsNeitherMultipliedNorCarriedToTheNextRelay` holds the times.
@@ -92,6 +114,7 @@ Two tests demanded that a starved client keep a relay on TCP that really is bloc
 
 ## What stands in the way
 
-- **A machine that is starved without a break keeps a blocked relay on UDP,** on the lifeline, for up to 5 minutes: bug 3461.
+- **A machine that is starved without a break keeps a blocked relay on UDP,** on the lifeline, for up to 5 minutes: bug 3461. On that tenth machine some of them decided only after 30 s. Only a control over UDP, along the relay's own way, could tell the block from what befell the 96.
+- **Its people on TCP took about 19 s.** They had lost 13 to 16 s of that, and managed one control in 2 s, so nearly every gap could have hidden an outage.
 - **A council that takes 2 s over every answer adds 3.8 s.** Each answer replaces the client's span of the time with one that wide, and the portal's fact must then be so much later. Keeping the tighter span would also change how leases are judged, so it was not tried.
 - **A control that the client reads late proves nothing,** since a lost packet looks the same. So stalls of 0.7 s with hardly a break still cost about as long as they last.
