@@ -56,7 +56,7 @@ func newStore(shard *keyspace.Shard, self int, now Now) *store {
 	s.catchUp.asked = make(map[Slot]question)
 	seed := record.NewSeed()
 	s.run = message.Run(seed[:])
-	s.nextFarRepair = now.Up + FarRepairGap/256*time.Duration(seed[len(seed)-1]) // Nodes that start together do not all ask together.
+	s.nextFarRepair = now.Up + FarRepairGap/256*time.Duration(shard.Replicas()[self].Key[0]) // Nodes that start together do not all ask together.
 	// Each replica starts with its successor, so that pairs meet only once.
 	for _, p := range slices.Concat(shard.Replicas()[self+1:], shard.Replicas()[:self]) {
 		s.peers = append(s.peers, &peer{Peer: p})
