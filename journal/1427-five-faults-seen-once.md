@@ -40,4 +40,5 @@ None came back, so all three stay unexplained. These are few runs, against fault
 ## A hang-up does not explain the client
 
 A tester saw Linux send SIGHUP to a process group that had a stopped member and became orphaned, and guessed that the vanished client had met the same. By reading, it had not. Tests start their clients in their own group, so the signal would have ended the test too, which lived to report the loss. Under `nohup` the client ignores it, as the test does.
+The test of the relay that was not listed passed three more times, on two cores; a fourth run was cut short by its caller.
 The margin that was proposed against expired registrations would [break P1](4841-no-slack-at-the-end-of-a-lease.md). No test can be marked for faults whose cause is unknown.
