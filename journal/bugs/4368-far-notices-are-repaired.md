@@ -6,7 +6,7 @@
 
 **Cause.** Such a notice is sent to five replicas, and they exchanged nothing until its epoch was about to open, which can take three days.
 
-**Fix.** Until then each replica asks one peer every 10 minutes, in turn, from a random start. It keeps no record of who has what, so a lost disk needs no case of its own. A replica that lacks a notice meets one of the five within four turns.
+**Fix.** Until then each replica asks one peer every 10 minutes, in turn, from a start that follows from its key. A random one broke the replay of seeded simulations. It keeps no record of who has what, so a lost disk needs no case of its own. A replica that lacks a notice meets one of the five within four turns.
 
 Sending to all eight again was rejected. It costs nodes an eighth more in a die-off, by 2651's figures, and still repairs nothing.
 
