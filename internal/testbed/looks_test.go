@@ -86,3 +86,20 @@ func TestABorderThatPassesOnlySTUNCostsOneUselessRelayBehindNAT(t *testing.T) {
 		}
 	})
 }
+
+// Bug 5400. Doubt begins again after 5 minutes away.
+func TestWhoeverHearsNoSTUNIsNotTrappedThoughTheirVisitsAreShort(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, allOnUDP, func(w *testbed.World) {
+		p := w.People[0]
+		w.Block(append(w.STUN.But(), p.Relay())...)
+		time.Sleep(20 * time.Second)
+		w.Expect(testbed.Cost{})
+		p.Close()
+		time.Sleep(timing.DoubtBound + time.Minute)
+		p.Open()
+		p.AwaitRelay(30 * time.Second)
+		w.Expect(testbed.Cost{Payments: 1, Revealed: 1})
+	})
+}

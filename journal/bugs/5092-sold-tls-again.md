@@ -26,7 +26,7 @@ A wish was always a preference. Now a client can **rule a look out,** and the co
 | silence from its relay over UDP, and from STUN | UDP | doubt ends |
 | TLS stopped to a second relay in a row | TLS | doubt ends, or the plain way has failed too |
 
-Doubt is counted in the wallet, so a restart does not begin it again. Counting from the council's first refusal was simpler, but would have trapped people whose visits are short.
+Doubt is counted in the wallet, so a restart does not begin it again. Counting from the council's first refusal was simpler, but would have trapped people whose visits are short. So did this, if they were [far apart](5400-short-visits-kept-a-look-ruled-out.md).
 
 **A rare look costs effort.** The rule of an eighth keeps a censor from singling out a rare carrier. But n cheap vouchers meet one relay in n by chance, so a voucher of effort n may ask for it, and shows no more for the same work. A cheaper one gets the long hint, at which clients already climb the ladder. That is an argument: the model's censors do not send these wishes.
 What is ruled out leaves the reach before any preference is weighed. Otherwise "no UDP, and rather not TLS" would single out a rare `tcp`.

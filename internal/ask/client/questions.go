@@ -207,6 +207,7 @@ func (m *Machine) hear(word Word) {
 		q.fact = fact.Fact{}
 	}
 	if m.unserved.Relay != word.Relay || !m.unservedLately() {
+		m.failedLongAgo = m.unserved.Relay == word.Relay && m.unserved.Poorly > 0
 		m.unserved = saved.Unserved{Relay: word.Relay}
 	}
 	m.countUnserved()

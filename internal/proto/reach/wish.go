@@ -14,7 +14,7 @@ type Home struct {
 	Filtered bool
 	// PlainFailed says that its way without TLS has failed too, so that TLS is not what the border goes by.
 	PlainFailed bool
-	// Overdue says that doubt has reached its bound. A border can feign the loss of a look, so the client then rules none out for that.
+	// Overdue says that it has been failing for as long as doubt may last. A border can feign the loss of a look, so the client then rules none out for that.
 	Overdue bool
 }
 
