@@ -58,8 +58,9 @@ func newSite(t *testing.T, reserve string) *site {
 	})}}
 	server.StartTLS()
 	t.Cleanup(server.Close)
+	dir := t.TempDir() // which is removed after the reserve has stopped writing to it
 	t.Cleanup(func() { s.stop() })
-	s.cfg = ReserveConfig{Dir: t.TempDir(), Pace: pace, Signer: record.Seed{1}.Signer(), Log: slog.New(slog.DiscardHandler), Host: &host.Host{
+	s.cfg = ReserveConfig{Dir: dir, Pace: pace, Signer: record.Seed{1}.Signer(), Log: slog.New(slog.DiscardHandler), Host: &host.Host{
 		DialFunc: func(ctx context.Context, _ string) (net.Conn, error) { return h.Dial(ctx, "192.0.2.9:443") },
 		LookupFunc: func(context.Context, string, string) ([]netip.Addr, error) {
 			return []netip.Addr{netip.MustParseAddr("192.0.2.9")}, nil
