@@ -182,9 +182,15 @@ func TestARestoreAcrossAChangeOfMembersLosesNothing(t *testing.T) {
 	check(t, os.WriteFile(n.file(), read(t, file), 0o600))
 	later := n.redeem(n.errands(), n.buyVoucher(), nil)
 	n.kill(sitting...)
-	for _, m := range n.all("portal", "gateway") { // In so young a network it has caught up by blocks, and sent them all again.
-		check(t, os.RemoveAll(filepath.Join(m.Dir, "data", "blocks", "5")))
+	// In so young a network it has caught up by blocks, and sent them all again. Its checkpoints go with them, since it may have been the first to send the last.
+	witnesses := n.all("portal", "gateway")
+	n.kill(witnesses...)
+	for _, m := range witnesses {
+		for _, name := range []string{"blocks/5", "checkpoint-5", "deposit-5"} {
+			check(t, os.RemoveAll(filepath.Join(m.Dir, "data", name)))
+		}
 	}
+	n.run(witnesses...)
 
 	eventually(t, "the newest member's operator is told to leave it to another", func() error {
 		said, err := hopscotch(t, "restore", "--dir", successor.Dir, "--network", file, backup)

@@ -23,10 +23,14 @@ type Parcel struct {
 	Piece  *Piece // if the witness wants one
 }
 
-func (p *Parcel) Code(c *wire.Codec) {
+func (p *Parcel) blocks(c *wire.Codec) {
 	c.U64(&p.First)
 	c.Bytes(&p.Sealed, MaxParcel)
-	if c.More() && (c.Reading() || p.Piece != nil) { // Without one its Hash is as in revision 4, so homes are given while gateways are upgraded.
+}
+
+func (p *Parcel) Code(c *wire.Codec) {
+	p.blocks(c)
+	if c.More() {
 		wire.Option(c, &p.Piece)
 	}
 }
@@ -59,7 +63,12 @@ func (p *Piece) Code(c *wire.Codec) {
 }
 
 // Hash names a parcel.
-func (p *Parcel) Hash() record.Hash { return record.Sum("parcel", wire.Marshal(p)) }
+func (p *Parcel) Hash() record.Hash {
+	if p.Piece == nil { // as in revision 4, so that homes are given while gateways are upgraded
+		return record.Sum("parcel", wire.Marshal(wire.Func(p.blocks)))
+	}
+	return record.Sum("parcel", wire.Marshal(p))
+}
 
 // AskParcel is how a gateway fetches the Parcel that a deposit names. So no front carries the blocks. A member gives each once.
 type AskParcel struct{ Hash record.Hash }
