@@ -23,16 +23,15 @@ type Parcel struct {
 	Piece  *Piece // if the witness wants one
 }
 
+func (p *Parcel) Code(c *wire.Codec) {
+	if p.blocks(c); c.More() {
+		wire.Option(c, &p.Piece)
+	}
+}
+
 func (p *Parcel) blocks(c *wire.Codec) {
 	c.U64(&p.First)
 	c.Bytes(&p.Sealed, MaxParcel)
-}
-
-func (p *Parcel) Code(c *wire.Codec) {
-	p.blocks(c)
-	if c.More() {
-		wire.Option(c, &p.Piece)
-	}
 }
 
 // A Place is a part of the council's snapshot at some height. The zero Place asks for a snapshot that covers all the blocks so far.
@@ -62,9 +61,9 @@ func (p *Piece) Code(c *wire.Codec) {
 	c.Bool(&p.Last)
 }
 
-// Hash names a parcel.
+// Hash names a parcel. Without a Piece it is as in revision 4, so homes are given while gateways are upgraded.
 func (p *Parcel) Hash() record.Hash {
-	if p.Piece == nil { // as in revision 4, so that homes are given while gateways are upgraded
+	if p.Piece == nil {
 		return record.Sum("parcel", wire.Marshal(wire.Func(p.blocks)))
 	}
 	return record.Sum("parcel", wire.Marshal(p))
