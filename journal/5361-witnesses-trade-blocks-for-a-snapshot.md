@@ -18,6 +18,10 @@
 
 **A wrong guess.** The first version asked only for room. Replacing the witnesses one at a time then still lost everything since the backup, with no fault at all. So a new or copied disk asks too, unless the network is in its first 1,024 blocks. Without that exception every witness of a new network would fetch a snapshot from every member.
 
+**A mistake.** A parcel at first left out the byte that says it has no piece, to keep its hash. The gate's tests of a later revision caught that: their next field was read as a piece, and no witness saved anything. Only the hash leaves it out now.
+
+**Runs.** Beside the tests, two were made once each. On real processes with four members, the witnesses dropped their files after 1,870 newcomers, and a backup from before those restored whole. On the fake clock so did one with 700,000 identities, whose snapshot comes in many pieces.
+
 **Cost.** Nothing is sent until a witness asks. It then gets one snapshot from each member, and each of its saves meanwhile carries 1 MiB more. That happens once at the upgrade, and once for each 8 GiB of log. It has not been timed at full size. A witness whose disk fills no longer frees room by itself. A former member's folder is never pruned.
 
 **What is left.** If every witness is replaced within those hours, and the council is lost in them too, every copy is gone. The seeded test draws no snapshots: each would cost it 64 MiB of blocks.
