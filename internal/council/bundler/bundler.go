@@ -8,6 +8,7 @@
 package bundler
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,7 @@ type Result struct {
 type Config struct {
 	View    func(func(*state.State)) // shows the committed state
 	Network func() *record.Network   // the state's
+	Rules   func() seating.Rules     // likewise
 	Now     func() time.Time         // the network's time
 	Wake    func()                   // has the members start on a block
 }
@@ -100,6 +102,12 @@ type held struct {
 	latest  time.Time // of any move that was sent
 	expires time.Time // when the ledger would no longer take it
 	spare   record.Key
+}
+
+// is reports whether a move from a block, which may have no signature, is the one that is held.
+func (h *held) is(m message.ShortMove) bool {
+	m.Signature = cmp.Or(m.Signature, h.move.Signature)
+	return h.move.Equal(&m)
 }
 
 // repeats reports whether m is only h's move signed again, by someone who comes back in time for their turn. All members then keep the first.
@@ -303,7 +311,7 @@ func (q *Queue) Decided(bundles [][]message.ShortMove) {
 	defer q.mu.Unlock()
 	for _, bundle := range bundles {
 		for i := range bundle {
-			if h := q.held[nameOf(&bundle[i])]; h != nil && h.stage < inBlock && h.move.Equal(&bundle[i]) {
+			if h := q.held[nameOf(&bundle[i])]; h != nil && h.stage < inBlock && h.is(bundle[i]) {
 				q.enter(h, inBlock)
 			}
 		}
@@ -320,7 +328,7 @@ func (q *Queue) Applied(outcomes []state.MoveOutcome) {
 		case h == nil, h.stage >= declined:
 		case o.Home != 0:
 			q.settle(h, Result{Verdict: Moved, Home: o.Home})
-		case h.move.Equal(o.ShortMove):
+		case h.is(*o.ShortMove):
 			q.settle(h, Result{Verdict: NoHome, Retry: max(o.Retry, declinedRest)})
 		}
 	}

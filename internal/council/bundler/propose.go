@@ -14,10 +14,11 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/seating"
 )
 
 const (
-	shortestMove = 132 // bytes
+	shortestMove, signatureSize = 132, len(record.Signature{})
 	// A signature costs a third as much in a full batch. So after one that was not full, the next waits for company.
 	batchSize, linger = 256, 10 * time.Millisecond
 	// verifyFor is how long a proposer goes on beginning batches. One that is short of processors then leaves the rest to the next.
@@ -26,7 +27,8 @@ const (
 
 // Propose returns bundles of the oldest moves, which take at most so many bytes of a block.
 // It verifies them, so that even a member that was sent none of them will vote for the block.
-func (q *Queue) Propose(room int) (entries [][]byte) {
+// If they may be bare, each one's proof has its signatures.
+func (q *Queue) Propose(room int, mayBeBare bool) (entries, proofs [][]byte) {
 	const framing = 8 // of an entry
 	oldest := q.oldest(room / shortestMove)
 	q.verifyInTime(oldest, runtime.GOMAXPROCS(0))
@@ -36,14 +38,19 @@ func (q *Queue) Propose(room int) (entries [][]byte) {
 			list = append(list, *c.signed)
 		}
 	}
+	bare := mayBeBare && q.cfg.Rules() >= seating.Revision5Rules
 	for some := range slices.Chunk(list, state.MaxBundle) {
-		entry := wire.Append(make([]byte, 0, 144*len(some)), &state.Entry{Bundle: some})
-		if room -= len(entry) + framing; room < 0 {
+		entry := wire.Append(make([]byte, 0, 144*len(some)), &state.Entry{Bundle: some, Bare: bare})
+		var proof []byte
+		for i := 0; bare && i < len(some); i++ {
+			proof = append(slices.Grow(proof, (len(some)-i)*signatureSize), some[i].Signature[:]...)
+		}
+		if room -= len(entry) + len(proof) + framing; room < 0 {
 			break
 		}
-		entries = append(entries, entry)
+		entries, proofs = append(entries, entry), append(proofs, proof)
 	}
-	return entries
+	return entries, proofs
 }
 
 // Prepare says whether to verify moves as they come, so that Propose will be quick.

@@ -40,9 +40,10 @@ func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.Respo
 
 // PrepareProposal gives the Bundler half of the block and whatever the pool leaves, so that neither can starve the other.
 func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	var bundles [][]byte
+	var bundles, proofs [][]byte
 	if !e.skipsTurn && !e.isSpared(e.self) {
-		bundles = e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
+		room := r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))
+		bundles, proofs = e.cfg.Bundler.Propose(int(room), e.mayBeBare())
 	}
 	room := r.MaxTxBytes - types.ComputeProtoSizeForTxs(types.ToTxs(bundles))
 	entries := slices.DeleteFunc(r.Txs, func(entry []byte) bool {
@@ -52,6 +53,7 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 		room -= types.ComputeProtoSizeForTxs([]types.Tx{entry})
 		return room < 0
 	})
+	e.proofs.Store(&proofs)
 	return &abci.ResponsePrepareProposal{Txs: append(entries, bundles...)}, nil
 }
 
@@ -70,7 +72,7 @@ func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessPropos
 }
 
 // verifyBlock passes a block that a quorum has prevoted. Members may differ on a hostile proposer's, since each knows other
-// entries at first hand: see Large. If some have locked on it, the rest must not refuse it for ever.
+// entries at first hand: see Bundler. If some have locked on it, the rest must not refuse it for ever.
 func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
 	now := e.signer.state
 	for round := int32(0); now.Height == r.Height && round <= now.Round; round++ {
@@ -78,8 +80,8 @@ func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
 			return nil
 		}
 	}
-	e.cfg.Bundler.Await(r.Txs)
-	return e.pool.verifyAll(r.Txs)
+	fetch := func(places []int) [][]byte { return e.fetchProofs(places, len(r.Txs)) }
+	return e.pool.verifyAll(e.cfg.Bundler.Complete(r.Txs, fetch))
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.

@@ -73,6 +73,7 @@ type engine struct {
 	seals  map[string][]seal // as on the disk
 	opened int64             // the height at which it was opened
 
+	proofs       atomic.Pointer[[][]byte] // of the Bundler's entries in the block that it last proposed
 	encoded      encodedBlocks
 	listed       atomic.Pointer[listing]
 	unsound      atomic.Bool    // see unsoundFile

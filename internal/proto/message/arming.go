@@ -74,11 +74,12 @@ func NewShortMove(network record.Hash, from record.Signer, spare record.Key, mov
 func (*ShortMove) Kind() Kind { return KindShortMove }
 
 func (m *ShortMove) Code(c *wire.Codec) {
-	m.body(c)
+	m.Body(c)
 	m.Signature.Code(c)
 }
 
-func (m *ShortMove) body(c *wire.Codec) {
+// Body codes all but the signature.
+func (m *ShortMove) Body(c *wire.Codec) {
 	m.From.Code(c)
 	c.Fixed(m.Spare[:])
 	c.U16(&m.Revision)
@@ -89,7 +90,7 @@ func (m *ShortMove) body(c *wire.Codec) {
 }
 
 func (m *ShortMove) statement(network record.Hash) []byte {
-	return record.Statement(network, "short move", wire.Func(m.body))
+	return record.Statement(network, "short move", wire.Func(m.Body))
 }
 
 // VerifyWith checks the signature.
