@@ -66,7 +66,7 @@ func withDesk(t *testing.T, clients int, test func(*desk)) {
 		}
 		d := &desk{t: t, network: must(record.NewNetwork(roster))}
 		d.state = must(state.Load(d.network, must(must(genesis.Found(f)).Saved(d.network, []record.Seed{seed}))))
-		d.Queue = New(Config{View: d.view, Network: func() *record.Network { return d.network }, Now: time.Now, Wake: func() { d.woken.Add(1) }})
+		d.Queue = New(Config{View: d.view, Network: func() *record.Network { return d.network }, Rules: d.state.Seating().Rules, Now: time.Now, Wake: func() { d.woken.Add(1) }})
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go d.Run(ctx)
@@ -100,7 +100,7 @@ func bundleOf(m *message.ShortMove) []byte {
 func (d *desk) proposal() (entries [][]byte, list []message.ShortMove) {
 	time.Sleep(2 * linger)
 	synctest.Wait()
-	entries = d.Propose(2 << 20)
+	entries, _ = d.Propose(2<<20, false)
 	for _, raw := range entries {
 		var e state.Entry
 		if wire.Unmarshal(raw, &e) != nil || state.Verify(d.network, raw) != nil {
@@ -157,7 +157,7 @@ func TestACrowdIsProposedInOrderAndEachIsToldItsOwnHome(t *testing.T) {
 		if len(list) != clients || list[0].From != keyOf("client", 0) || list[clients-1].From != keyOf("client", clients-1) || d.woken.Load() == 0 {
 			t.Fatalf("it proposes %d, after %d wakes", len(list), d.woken.Load())
 		}
-		if few := d.Propose(len(entries[0]) + 8); len(few) != 1 {
+		if few, _ := d.Propose(len(entries[0])+8, false); len(few) != 1 {
 			t.Errorf("%d bundles were put in the room for one", len(few))
 		}
 		d.want("before the block", calls[0], 0)
@@ -261,7 +261,7 @@ func TestASignatureThatPassesOnlyAloneIsTakenForAForgery(t *testing.T) {
 		m.From, m.Signature = record.Key{1}, record.Signature{1}
 		voucher := d.network.Roster().Voucher(spare.Key(), d.network.Params().EpochAt(time.Now()), d.network.Params().ClientEffort)
 		d.block(wire.Marshal(&state.Entry{Arming: message.NewArming(d.network.ID(), spare, voucher, m.From, time.Now())}))
-		if state.Verify(d.network, bundleOf(m)) != nil || state.VerifyAll(d.network, [][]byte{bundleOf(m)}, d.Unchecked) {
+		if state.Verify(d.network, bundleOf(m)) != nil || state.VerifyAll(d.network, [][]byte{bundleOf(m)}) {
 			t.Fatal("it is no such signature")
 		}
 		c := d.submit(0, m)
@@ -275,13 +275,13 @@ func TestAProposerCannotPassOffAChangedMoveAsVerified(t *testing.T) {
 		m := d.move(0, 0)
 		d.submit(0, m)
 		d.proposal()
-		if len(d.Unchecked([]message.ShortMove{*m})) != 0 {
+		if len(d.Complete([][]byte{bundleOf(m)}, nil)) != 0 {
 			t.Error("it would verify a move twice")
 		}
 		raw := bundleOf(m)
 		for i := range raw {
 			raw[i] ^= 1
-			if state.VerifyAll(d.network, [][]byte{raw}, d.Unchecked) {
+			if d.passes(nil, raw) {
 				t.Errorf("byte %d can be changed", i)
 			}
 			raw[i] ^= 1
@@ -289,14 +289,14 @@ func TestAProposerCannotPassOffAChangedMoveAsVerified(t *testing.T) {
 		// A newer move for the same spare does not inherit the verdict.
 		forged := d.move(0, time.Second)
 		forged.Signature[40]++
-		if state.VerifyAll(d.network, [][]byte{bundleOf(forged)}, d.Unchecked) {
+		if d.passes(nil, bundleOf(forged)) {
 			t.Error("a forgery passes that its owner has not sent")
 		}
 		d.submit(0, forged)
 		if _, list := d.proposal(); len(list) != 0 {
 			t.Error("it proposes a forgery")
 		}
-		if state.VerifyAll(d.network, [][]byte{bundleOf(forged)}, d.Unchecked) {
+		if d.passes(nil, bundleOf(forged)) {
 			t.Error("a forgery passes that it has found out")
 		}
 	})

@@ -61,7 +61,7 @@ type engine struct {
 	pool      *pool
 	signer    *signer
 	linking   sync.Mutex // is held to add a peer
-	turnout   turnout
+	lastVotes sync.Map   // of each p2p.ID, the last vote of its own that it sent
 
 	height   atomic.Int64                       // of the last block applied
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step

@@ -52,7 +52,7 @@ func (g *gate) Receive(e p2p.Envelope) {
 		}
 	case *cmtcons.Vote:
 		if m.Vote != nil && m.Vote.Size() < maxVote && hex.EncodeToString(m.Vote.ValidatorAddress) == string(e.Src.ID()) {
-			g.engine.turnout.note(e.Src.ID(), m.Vote, witnesses(len(g.engine.cfg.Peers())))
+			g.engine.lastVotes.Store(e.Src.ID(), m.Vote)
 		}
 	case *cmtcons.BlockPart:
 		if e.ChannelID != consensus.DataChannel || m.Round < 0 {

@@ -234,7 +234,7 @@ func (e *engine) describe(s *status, asker Key) {
 	s.Signed = own.standing(own.Height > s.Height)
 	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
-	if vote := e.turnout.of(asker).last; vote != nil { // The asker checks it.
+	if vote := e.lastVote(asker); vote.Height > 0 { // The asker checks it.
 		s.YourVotes[0], _ = vote.Marshal()
 	}
 	index, _ := rs.Validators.GetByAddress(asker.comet().Address())

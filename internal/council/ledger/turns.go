@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -12,65 +11,18 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// Members propose in turn. The turn of one that is down, far behind or short of processors would cost a whole
-// timeout, so all vote for no block at once. A wrong guess costs time, and nothing else.
+// Members propose in turn. The turn of one that is down or short of processors would cost a whole timeout, so all vote
+// for no block at once. They go by its own word or its silence. A late vote is no reason, since a hostile proposer can bring that about.
 
-const (
-	// A vote is overdue once enough others to include an honest one voted so long ago, and a round trip more.
-	overdueAfter = 100 * time.Millisecond
-	// A member says that it is starved if it was for one of the last few periods. A wave's moves follow its questions after a lull.
-	starvedOver, starvedPeriods = 2 * time.Second, 4
-)
+// A member says that it is starved if it was for one of the last few periods. A wave's moves follow its questions after a lull.
+const starvedOver, starvedPeriods = 2 * time.Second, 4
 
-// A turnout has the votes that members have sent of their own. Their links vouch for those, and their signatures are not checked.
-type turnout struct {
-	mu     sync.Mutex
-	voters map[p2p.ID]voter // bounded by the rosters
-}
-
-type voter struct {
-	last   *cmtproto.Vote
-	height int64     // the highest at which it has voted
-	owes   time.Time // since when enough others have voted at a later one, if they have
-}
-
-func (v voter) owing() time.Duration {
-	if v.owes.IsZero() {
-		return 0
+// lastVote returns the last that a member has sent of its own, or an empty one. Its link vouches for that, and the signature is not checked.
+func (e *engine) lastVote(member Key) *cmtproto.Vote {
+	if vote, ok := e.lastVotes.Load(p2p.PubKeyToID(member.comet())); ok {
+		return vote.(*cmtproto.Vote)
 	}
-	return time.Since(v.owes)
-}
-
-// note takes a member's vote. Once so many have voted at a height, the rest are due to.
-func (t *turnout) note(from p2p.ID, vote *cmtproto.Vote, enough int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.voters == nil {
-		t.voters = map[p2p.ID]voter{}
-	}
-	v := t.voters[from]
-	if vote.Height > v.height {
-		v = voter{height: vote.Height}
-	}
-	v.last = vote
-	t.voters[from] = v
-	for _, other := range t.voters {
-		if other.height >= vote.Height {
-			enough--
-		}
-	}
-	for id, other := range t.voters {
-		if enough <= 0 && other.height < vote.Height && other.owes.IsZero() {
-			other.owes = time.Now()
-			t.voters[id] = other
-		}
-	}
-}
-
-func (t *turnout) of(member Key) voter {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.voters[p2p.PubKeyToID(member.comet())]
+	return new(cmtproto.Vote)
 }
 
 func (l *Ledger) isStarved() bool {
@@ -115,16 +67,15 @@ func proposerOf(members *types.ValidatorSet) Key { return Key(members.GetPropose
 
 func (e *engine) skips(proposer Key, round int32) bool {
 	s, waiting := e.heardInEra()[proposer], e.cfg.Bundler.Waiting() > 0
-	down := s == nil || !s.Ready
 	switch {
 	case waiting && e.isSpared(proposer):
 		return true
 	case proposer == e.self, e.hasVoted(proposer): // Under load it is often a moment behind, and then says that it is not ready.
 		return false
-	case waiting:
-		return down || e.turnout.of(proposer).owing() > overdueAfter+e.lag()/lagTrips
+	case round > 0:
+		return waiting && s == nil
 	}
-	return down && round == 0 // Nobody waits, and it may have entries that only it can propose.
+	return s == nil || !s.Ready
 }
 
 // proposesAfter reports whether this member has the first turn that will not be skipped, in the block after the one that some members decide.
@@ -144,14 +95,14 @@ func (e *engine) hasVoted(member Key) bool {
 		return false
 	}
 	index, _ := now.Validators.GetByAddress(member.comet().Address())
-	return e.turnout.of(member).height >= now.Height || index >= 0 && now.Votes.Prevotes(now.Round).GetByIndex(index) != nil
+	return e.lastVote(member).Height >= now.Height || index >= 0 && now.Votes.Prevotes(now.Round).GetByIndex(index) != nil
 }
 
 // turnIsLost reports whether so many have voted for no block that a round can decide none.
 func (e *engine) turnIsLost(height int64, round int32) bool {
 	members, against := e.cfg.Peers(), 0
 	for _, m := range members {
-		if last := e.turnout.of(m.Key).last; last != nil && last.Height == height && last.Round == round && len(last.BlockID.Hash) == 0 {
+		if last := e.lastVote(m.Key); last.Height == height && last.Round == round && len(last.BlockID.Hash) == 0 {
 			against++
 		}
 	}

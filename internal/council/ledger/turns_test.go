@@ -52,8 +52,8 @@ func distantSeven(t *testing.T) *council {
 	return c
 }
 
-// They have not been silent for long enough to count as down, and the second has its turn in a later round.
-func TestTwoProposersThatFallBehindCostNoTimeoutWhileMovesWait(t *testing.T) {
+// The second has its turn in a later round.
+func TestTwoProposersThatAreDownCostNoTimeoutWhileMovesWait(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	fakeclock.Run(t, func(t *testing.T) {
@@ -61,6 +61,7 @@ func TestTwoProposersThatFallBehindCostNoTimeoutWhileMovesWait(t *testing.T) {
 		order := c.inTurn()
 		c.members[order[4]].cut.Store(true)
 		c.members[order[5]].cut.Store(true)
+		time.Sleep(2 * statusLife)
 		if gap := c.longestGap(14, slices.Delete(order, 4, 6)...); gap >= proposeTimeout {
 			t.Errorf("a block took %v", gap)
 		}

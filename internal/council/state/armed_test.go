@@ -138,12 +138,12 @@ func TestEveryByteOfAnArmingAndOfAShortMoveCounts(t *testing.T) {
 	move.Bundle = append(move.Bundle, *message.NewShortMove(x.network.ID(), seedOf("client", 1).Signer(), keyOf("newcomer", 1), message.Move{Time: x.time}, []uint8{1, 2}))
 	for _, e := range []Entry{x.arming(0, keyOf("client", 0)), move} {
 		raw := wire.Marshal(&e)
-		if Verify(x.network, raw) != nil || !VerifyAll(x.network, [][]byte{raw}, all) {
+		if Verify(x.network, raw) != nil || !VerifyAll(x.network, [][]byte{raw}) {
 			t.Fatal("the genuine one fails")
 		}
 		for i := range raw {
 			raw[i] ^= 1
-			if Verify(x.network, raw) == nil || VerifyAll(x.network, [][]byte{raw}, all) {
+			if Verify(x.network, raw) == nil || VerifyAll(x.network, [][]byte{raw}) {
 				t.Errorf("byte %d of %d can be changed", i, len(raw))
 			}
 			raw[i] ^= 1
@@ -173,7 +173,7 @@ func TestASignatureOfMixedOrderHasOneVerdict(t *testing.T) {
 		}, x.network.ID())
 		alone := wire.Marshal(&Entry{Bundle: []message.ShortMove{m}})
 		among := wire.Marshal(&Entry{Bundle: append(slices.Repeat(x.shortMove(0, seedOf("client", 1), message.ForBlock).Bundle, 4*i), m)})
-		if Verify(x.network, alone) != nil || Verify(x.network, among) != nil || !VerifyAll(x.network, [][]byte{among}, all) {
+		if Verify(x.network, alone) != nil || Verify(x.network, among) != nil || !VerifyAll(x.network, [][]byte{among}) {
 			t.Errorf("signature %d fails somewhere", i)
 		}
 	}
