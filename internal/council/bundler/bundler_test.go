@@ -275,7 +275,7 @@ func TestAProposerCannotPassOffAChangedMoveAsVerified(t *testing.T) {
 		m := d.move(0, 0)
 		d.submit(0, m)
 		d.proposal()
-		if len(d.Complete([][]byte{bundleOf(m)}, nil)) != 0 {
+		if len(d.Complete([][]byte{bundleOf(m)}, 0, nil)) != 0 {
 			t.Error("it would verify a move twice")
 		}
 		raw := bundleOf(m)

@@ -12,7 +12,7 @@ const (
 	// A member waits for the moves that it lacks until none has come in some looks. In all it waits
 	// no longer than a starved one would take to verify them, so that to have them trickle in gains an attacker nothing.
 	idleLooks, lookEvery = 3, 5 * time.Millisecond
-	waitEach, mostWait   = 200 * time.Microsecond, time.Second
+	waitEach             = 200 * time.Microsecond
 )
 
 // A gap is a proposed bundle with moves that this member has not been sent.
@@ -24,7 +24,7 @@ type gap struct {
 
 // Complete returns what is left to verify of a proposed block. Of a bundle that is only the moves which this member has not been sent,
 // with the signatures that fetch gives for bare ones.
-func (q *Queue) Complete(entries [][]byte, fetch func(places []int) (proofs [][]byte)) (left [][]byte) {
+func (q *Queue) Complete(entries [][]byte, patience time.Duration, fetch func(places []int) (proofs [][]byte)) (left [][]byte) {
 	var gaps []*gap
 	for i, raw := range entries {
 		g := &gap{place: i}
@@ -37,7 +37,7 @@ func (q *Queue) Complete(entries [][]byte, fetch func(places []int) (proofs [][]
 		}
 		gaps = append(gaps, g)
 	}
-	q.await(gaps)
+	q.await(gaps, patience)
 	gaps = slices.DeleteFunc(gaps, func(g *gap) bool { return len(g.lacking) == 0 })
 	sign(slices.DeleteFunc(slices.Clone(gaps), func(g *gap) bool { return !g.Bare }), fetch)
 	for _, g := range gaps {
@@ -52,9 +52,9 @@ func (q *Queue) Complete(entries [][]byte, fetch func(places []int) (proofs [][]
 
 // await returns once the gaps are filled, or have stopped filling. A member that is short of processors
 // has yet to open many moves. It must do so anyway, and to verify them first would triple its work.
-func (q *Queue) await(gaps []*gap) {
+func (q *Queue) await(gaps []*gap, patience time.Duration) {
 	lacking := q.narrow(gaps)
-	until := time.Now().Add(min(idleLooks*lookEvery+time.Duration(lacking)*waitEach, mostWait))
+	until := time.Now().Add(min(idleLooks*lookEvery+time.Duration(lacking)*waitEach, patience))
 	for idle := 0; lacking > 0 && idle < idleLooks && time.Now().Before(until); idle++ {
 		q.cfg.View(func(*state.State) {}) // None is taken while the last block is being applied.
 		time.Sleep(max(lookEvery, time.Duration(lacking)*pausePerMove))

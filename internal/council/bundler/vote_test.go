@@ -33,7 +33,7 @@ func (d *desk) moves(clients int) (list []message.ShortMove) {
 // unchecked returns the moves of a proposed bundle whose signatures the member would verify.
 func (d *desk) unchecked(bundle []message.ShortMove) []message.ShortMove {
 	var left state.Entry
-	for _, raw := range d.Complete([][]byte{wire.Marshal(&state.Entry{Bundle: bundle})}, nil) {
+	for _, raw := range d.Complete([][]byte{wire.Marshal(&state.Entry{Bundle: bundle})}, time.Second, nil) {
 		_ = wire.Unmarshal(raw, &left)
 	}
 	return left.Bundle
@@ -41,7 +41,7 @@ func (d *desk) unchecked(bundle []message.ShortMove) []message.ShortMove {
 
 // passes reports whether the member would vote for a block whose proposer gives it some proofs.
 func (d *desk) passes(proofs [][]byte, block ...[]byte) bool {
-	return state.VerifyAll(d.network, d.Complete(block, func([]int) [][]byte { return proofs }))
+	return state.VerifyAll(d.network, d.Complete(block, 0, func([]int) [][]byte { return proofs }))
 }
 
 func TestABareBundlePassesOnlyIfEachMoveWasSentOrIsProved(t *testing.T) {

@@ -80,8 +80,7 @@ func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
 			return nil
 		}
 	}
-	fetch := func(places []int) [][]byte { return e.fetchProofs(places, len(r.Txs)) }
-	return e.pool.verifyAll(e.cfg.Bundler.Complete(r.Txs, fetch))
+	return e.pool.verifyAll(e.leftToVerify(r.Hash, r.Txs))
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
@@ -102,6 +101,7 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		return nil, err
 	}
 	e.height.Store(r.Height)
+	e.completed.Clear()
 	defer e.applied.Notify()
 	e.pool.applied(r.Height, r.Txs)
 	e.weight += snapshotBytes / e.cfg.snapshotBlocks

@@ -39,7 +39,7 @@ func (t *tray) Propose(room int, _ bool) (entries, proofs [][]byte) {
 	return entries, proofs
 }
 
-func (t *tray) Complete(entries [][]byte, fetch func([]int) [][]byte) (left [][]byte) {
+func (t *tray) Complete(entries [][]byte, _ time.Duration, fetch func([]int) [][]byte) (left [][]byte) {
 	own := t.fitting(maxBlock)
 	for i, entry := range entries {
 		known := !bytes.HasPrefix(entry, []byte("bare")) || slices.ContainsFunc(own, func(o []byte) bool { return bytes.Equal(o, entry) })

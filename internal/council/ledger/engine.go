@@ -61,6 +61,7 @@ type engine struct {
 	pool      *pool
 	signer    *signer
 	linking   sync.Mutex // is held to add a peer
+	completed sync.Map   // for each p2p.ID, the *completion of the last block that it brought
 	lastVotes sync.Map   // of each p2p.ID, the last vote of its own that it sent
 
 	height   atomic.Int64                       // of the last block applied

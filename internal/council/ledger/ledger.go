@@ -115,16 +115,16 @@ type Bundler interface {
 	// Prepare is told after each block whether this member is likely to propose the one after next.
 	Prepare(soon bool)
 	// Complete returns what is left to verify of a proposed block. It leaves out what this member knows at first hand, and may
-	// wait a moment for that. Fetch asks the proposer for the proofs of some entries, and may give only the first few.
-	Complete(entries [][]byte, fetch func(places []int) (proofs [][]byte)) [][]byte
+	// wait so long for that. Fetch asks the proposer for the proofs of some entries, and may give only the first few.
+	Complete(entries [][]byte, patience time.Duration, fetch func(places []int) (proofs [][]byte)) [][]byte
 }
 
 type noBundler struct{}
 
-func (noBundler) Waiting() int                                           { return 0 }
-func (noBundler) Prepare(bool)                                           {}
-func (noBundler) Propose(int, bool) (_, _ [][]byte)                      { return nil, nil }
-func (noBundler) Complete(all [][]byte, _ func([]int) [][]byte) [][]byte { return all }
+func (noBundler) Waiting() int                                                            { return 0 }
+func (noBundler) Prepare(bool)                                                            {}
+func (noBundler) Propose(int, bool) (_, _ [][]byte)                                       { return nil, nil }
+func (noBundler) Complete(all [][]byte, _ time.Duration, _ func([]int) [][]byte) [][]byte { return all }
 
 // Config is what a Ledger needs.
 type Config struct {

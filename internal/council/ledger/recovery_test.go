@@ -317,7 +317,7 @@ func TestOnlyOneFormPasses(t *testing.T) {
 				"a field twice":  func(b *cmtproto.Block) []byte { return slices.Concat([]byte{2<<3 | 2, 0}, encode(b)) },
 			} {
 				pb, _ := block.ToProto()
-				if err := checkForm(types.NewPartSetFromData(form(pb), types.BlockPartSizeBytes), state.State); (err == nil) != (name == "plain") {
+				if _, err := checkForm(types.NewPartSetFromData(form(pb), types.BlockPartSizeBytes), state.State); (err == nil) != (name == "plain") {
 					t.Errorf("block %d, %s: %v", block.Height, name, err)
 				}
 			}
