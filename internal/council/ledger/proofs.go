@@ -49,7 +49,7 @@ func bitsOf(places []int, entries int) *big.Int {
 
 // fetchProofs asks a block's proposer. Nothing that it returns is trusted.
 func (e *engine) fetchProofs(proposer Key, places []int, entries int) (proofs [][]byte) {
-	set, timeout := bitsOf(places, entries), proposeTimeout+e.lagOf(proposer)+timeFor(maxBlock/2)
+	set, timeout := bitsOf(places, entries), proposeTimeout+e.lag()+timeFor(maxBlock/2) // It could lengthen its own lag.
 	_ = e.get(context.Background(), proposer, proofsPath+"?"+set.Text(big.MaxBase), maxBlock, timeout, func(r io.Reader) error {
 		data, err := io.ReadAll(r) // to the end, so that the connection is kept
 		if err != nil {
