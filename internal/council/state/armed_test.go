@@ -32,7 +32,20 @@ func (x *table) shortMove(spare int, from record.Seed, why message.Reason) Entry
 // moves applies a bundle of one move, and reports whether it bought a home.
 func (x *table) moves(e Entry) bool { return x.apply(e).Moves[0].Home != 0 }
 
-func all(bundle []message.ShortMove) []message.ShortMove { return bundle }
+// A member of revision 4 cannot read one, and so refuses it.
+func TestABareBundleCountsOnlyUnderTheRulesOfRevision5(t *testing.T) {
+	for rules, counts := range map[seating.Rules]bool{seating.Revision4Rules: false, seating.Revision5Rules: true} {
+		x := newTable(t)
+		x.apply(x.arming(0, keyOf("client", 0)))
+		x.seating.Upgrade(rules)
+		e := x.shortMove(0, seedOf("client", 0), message.ForBlock)
+		e.Bare = true
+		effects, _ := x.Apply(record.Hash{}, [][]byte{wire.Marshal(&e)})
+		if moved := len(effects.Homed) == 1; moved != counts {
+			t.Errorf("under rules %d it moved: %v", rules, moved)
+		}
+	}
+}
 
 func TestAShortMoveDoesJustWhatALongOneDoes(t *testing.T) {
 	const people = 60
