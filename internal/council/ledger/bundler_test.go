@@ -27,8 +27,6 @@ type tray struct {
 
 func (t *tray) Waiting() int { return len(slices.Concat(t.fitting(maxBlock)...)) }
 
-func (t *tray) Prepare(bool) {}
-
 // An entry "bare..." is valid only to a member that has been handed it, or that gets its proof.
 func (t *tray) Propose(room int, _ bool) (entries, proofs [][]byte) {
 	t.turns.Add(1)

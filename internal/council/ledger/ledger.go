@@ -112,8 +112,6 @@ type Bundler interface {
 	// Propose returns some that fit in so many bytes of a block, and a proof of each. It keeps them until they are applied.
 	// They pass Verify, unless they may be bare: they then do so once they are completed with their proofs.
 	Propose(room int, mayBeBare bool) (entries, proofs [][]byte)
-	// Prepare is told after each block whether this member is likely to propose the one after next.
-	Prepare(soon bool)
 	// Complete returns what is left to verify of a proposed block. It leaves out what this member knows at first hand, and may
 	// wait so long for that. Fetch asks the proposer for the proofs of some entries, and may give only the first few.
 	Complete(entries [][]byte, patience time.Duration, fetch func(places []int) (proofs [][]byte)) [][]byte
@@ -122,7 +120,6 @@ type Bundler interface {
 type noBundler struct{}
 
 func (noBundler) Waiting() int                                                            { return 0 }
-func (noBundler) Prepare(bool)                                                            {}
 func (noBundler) Propose(int, bool) (_, _ [][]byte)                                       { return nil, nil }
 func (noBundler) Complete(all [][]byte, _ time.Duration, _ func([]int) [][]byte) [][]byte { return all }
 
