@@ -8,7 +8,6 @@
 package bundler
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,22 +63,23 @@ type Result struct {
 type Config struct {
 	View    func(func(*state.State)) // shows the committed state
 	Network func() *record.Network   // the state's
-	Rules   func() seating.Rules     // likewise
 	Now     func() time.Time         // the network's time
 	Wake    func()                   // has the members start on a block
 }
 
 // A Queue is safe for concurrent use.
 type Queue struct {
-	cfg                      Config
-	arrived, settled, filled chan struct{} // signal the loops of Run
-	size                     atomic.Int64  // of held
-	pace                     pace
+	cfg                           Config
+	arrived, due, settled, filled chan struct{} // signal the loops of Run
+	size                          atomic.Int64  // of held
+	soon                          atomic.Bool   // see Prepare
+	pace                          pace
 
 	mu        sync.RWMutex
 	held      map[name]*held
 	order     []*held // oldest first. Those that have gone are cleared out from time to time
 	undecided int     // how many could be proposed
+	ahead     int     // how many of order have been verified ahead of a proposal
 	decided   []decision
 }
 
@@ -100,12 +100,6 @@ type held struct {
 	latest  time.Time // of any move that was sent
 	expires time.Time // when the ledger would no longer take it
 	spare   record.Key
-}
-
-// is reports whether a move from a block, which may have no signature, is the one that is held.
-func (h *held) is(m message.ShortMove) bool {
-	m.Signature = cmp.Or(m.Signature, h.move.Signature)
-	return h.move.Equal(&m)
 }
 
 // repeats reports whether m is only h's move signed again, by someone who comes back in time for their turn. All members then keep the first.
@@ -141,7 +135,7 @@ type decision struct {
 
 // New returns a Queue that is idle until Run.
 func New(cfg Config) *Queue {
-	return &Queue{cfg: cfg, arrived: make(chan struct{}, 1), settled: make(chan struct{}, 1), filled: make(chan struct{}, 1), held: map[name]*held{}}
+	return &Queue{cfg: cfg, arrived: make(chan struct{}, 1), due: make(chan struct{}, 1), settled: make(chan struct{}, 1), filled: make(chan struct{}, 1), held: map[name]*held{}}
 }
 
 // Submit has the ledger decide a move that is paid for with spare, and calls done once: at once, or else from Run.
@@ -309,7 +303,7 @@ func (q *Queue) Decided(bundles [][]message.ShortMove) {
 	defer q.mu.Unlock()
 	for _, bundle := range bundles {
 		for i := range bundle {
-			if h := q.held[nameOf(&bundle[i])]; h != nil && h.stage < inBlock && h.is(bundle[i]) {
+			if h := q.held[nameOf(&bundle[i])]; h != nil && h.stage < inBlock && h.move.Equal(&bundle[i]) {
 				q.enter(h, inBlock)
 			}
 		}
@@ -326,7 +320,7 @@ func (q *Queue) Applied(outcomes []state.MoveOutcome) {
 		case h == nil, h.stage >= declined:
 		case o.Home != 0:
 			q.settle(h, Result{Verdict: Moved, Home: o.Home})
-		case h.is(*o.ShortMove):
+		case h.move.Equal(o.ShortMove):
 			q.settle(h, Result{Verdict: NoHome, Retry: max(o.Retry, declinedRest)})
 		}
 	}

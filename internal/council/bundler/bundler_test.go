@@ -66,7 +66,7 @@ func withDesk(t *testing.T, clients int, test func(*desk)) {
 		}
 		d := &desk{t: t, network: must(record.NewNetwork(roster))}
 		d.state = must(state.Load(d.network, must(must(genesis.Found(f)).Saved(d.network, []record.Seed{seed}))))
-		d.Queue = New(Config{View: d.view, Network: func() *record.Network { return d.network }, Rules: d.state.Seating().Rules, Now: time.Now, Wake: func() { d.woken.Add(1) }})
+		d.Queue = New(Config{View: d.view, Network: func() *record.Network { return d.network }, Now: time.Now, Wake: func() { d.woken.Add(1) }})
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go d.Run(ctx)
@@ -96,13 +96,11 @@ func bundleOf(m *message.ShortMove) []byte {
 	return wire.Marshal(&state.Entry{Bundle: []message.ShortMove{*m}})
 }
 
-const moment = 10 * time.Millisecond
-
-// proposal returns what the member would propose, two moments from now.
+// proposal returns what the member would propose, once it has verified all that it holds.
 func (d *desk) proposal() (entries [][]byte, list []message.ShortMove) {
-	time.Sleep(2 * moment)
+	time.Sleep(2 * linger)
 	synctest.Wait()
-	entries, _ = d.Propose(2<<20, false)
+	entries = d.Propose(2 << 20)
 	for _, raw := range entries {
 		var e state.Entry
 		if wire.Unmarshal(raw, &e) != nil || state.Verify(d.network, raw) != nil {
@@ -159,7 +157,7 @@ func TestACrowdIsProposedInOrderAndEachIsToldItsOwnHome(t *testing.T) {
 		if len(list) != clients || list[0].From != keyOf("client", 0) || list[clients-1].From != keyOf("client", clients-1) || d.woken.Load() == 0 {
 			t.Fatalf("it proposes %d, after %d wakes", len(list), d.woken.Load())
 		}
-		if few, _ := d.Propose(len(entries[0])+8, false); len(few) != 1 {
+		if few := d.Propose(len(entries[0]) + 8); len(few) != 1 {
 			t.Errorf("%d bundles were put in the room for one", len(few))
 		}
 		d.want("before the block", calls[0], 0)
@@ -234,10 +232,10 @@ func TestAForgerCannotEscapeByChangingItsMove(t *testing.T) {
 			}
 			return d.network
 		}
+		d.Prepare(true)
 		d.submit(0, forgery(0))
-		for range 10 {
-			d.proposal()
-		}
+		time.Sleep(Patience)
+		synctest.Wait()
 		if batches != 1 {
 			t.Errorf("one voucher spoilt %d batches", batches)
 		}
@@ -250,7 +248,7 @@ func TestAVoucherWaitsToBeVerifiedInOnePlace(t *testing.T) {
 		for i := range 3 * batchSize {
 			d.submit(0, d.move(0, time.Duration(i+1)*time.Millisecond))
 		}
-		if places := len(d.order); places != 1 {
+		if places := len(d.nextUnverified(Capacity)); places != 1 {
 			t.Errorf("it has %d places", places)
 		}
 	})
@@ -263,7 +261,7 @@ func TestASignatureThatPassesOnlyAloneIsTakenForAForgery(t *testing.T) {
 		m.From, m.Signature = record.Key{1}, record.Signature{1}
 		voucher := d.network.Roster().Voucher(spare.Key(), d.network.Params().EpochAt(time.Now()), d.network.Params().ClientEffort)
 		d.block(wire.Marshal(&state.Entry{Arming: message.NewArming(d.network.ID(), spare, voucher, m.From, time.Now())}))
-		if state.Verify(d.network, bundleOf(m)) != nil || state.VerifyAll(d.network, [][]byte{bundleOf(m)}) {
+		if state.Verify(d.network, bundleOf(m)) != nil || state.VerifyAll(d.network, [][]byte{bundleOf(m)}, d.Unchecked) {
 			t.Fatal("it is no such signature")
 		}
 		c := d.submit(0, m)
@@ -277,13 +275,13 @@ func TestAProposerCannotPassOffAChangedMoveAsVerified(t *testing.T) {
 		m := d.move(0, 0)
 		d.submit(0, m)
 		d.proposal()
-		if len(d.Complete([][]byte{bundleOf(m)}, 0, nil)) != 0 {
+		if len(d.Unchecked([]message.ShortMove{*m})) != 0 {
 			t.Error("it would verify a move twice")
 		}
 		raw := bundleOf(m)
 		for i := range raw {
 			raw[i] ^= 1
-			if d.passes(nil, raw) {
+			if state.VerifyAll(d.network, [][]byte{raw}, d.Unchecked) {
 				t.Errorf("byte %d can be changed", i)
 			}
 			raw[i] ^= 1
@@ -291,14 +289,14 @@ func TestAProposerCannotPassOffAChangedMoveAsVerified(t *testing.T) {
 		// A newer move for the same spare does not inherit the verdict.
 		forged := d.move(0, time.Second)
 		forged.Signature[40]++
-		if d.passes(nil, bundleOf(forged)) {
+		if state.VerifyAll(d.network, [][]byte{bundleOf(forged)}, d.Unchecked) {
 			t.Error("a forgery passes that its owner has not sent")
 		}
 		d.submit(0, forged)
 		if _, list := d.proposal(); len(list) != 0 {
 			t.Error("it proposes a forgery")
 		}
-		if d.passes(nil, bundleOf(forged)) {
+		if state.VerifyAll(d.network, [][]byte{bundleOf(forged)}, d.Unchecked) {
 			t.Error("a forgery passes that it has found out")
 		}
 	})
@@ -337,7 +335,7 @@ func TestReplaysCannotKeepOutANewerMove(t *testing.T) {
 		old = d.move(1, time.Second-timing.MoveLife)
 		c = d.submit(1, old)
 		entries, _ := d.proposal()
-		time.Sleep(time.Second - moment)
+		time.Sleep(time.Second - linger)
 		d.block(entries...)
 		d.want("the late one", c, Expired)
 		c = d.submit(1, d.move(1, 0))

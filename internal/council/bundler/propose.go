@@ -1,6 +1,7 @@
 package bundler
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"time"
@@ -9,46 +10,76 @@ import (
 
 	"example.com/hopscotch/internal/council/batch"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/seating"
 )
 
 const (
-	shortestMove, signatureSize = 132, len(record.Signature{})
-	// A signature costs a third as much in a full batch.
-	batchSize = 256
+	shortestMove = 132 // bytes
+	// A signature costs a third as much in a full batch. So after one that was not full, the next waits for company.
+	batchSize, linger = 256, 10 * time.Millisecond
 	// verifyFor is how long a proposer goes on beginning batches. One that is short of processors then leaves the rest to the next.
 	verifyFor = 250 * time.Millisecond
 )
 
 // Propose returns bundles of the oldest moves, which take at most so many bytes of a block.
 // It verifies them, so that even a member that was sent none of them will vote for the block.
-// If they may be bare, each one's proof has its signatures.
-func (q *Queue) Propose(room int, mayBeBare bool) (entries, proofs [][]byte) {
+func (q *Queue) Propose(room int) (entries [][]byte) {
 	const framing = 8 // of an entry
 	oldest := q.oldest(room / shortestMove)
-	q.verifyInTime(oldest)
+	q.verifyInTime(oldest, runtime.GOMAXPROCS(0))
 	list := make([]message.ShortMove, 0, len(oldest))
 	for _, c := range oldest {
 		if c.genuine {
 			list = append(list, *c.signed)
 		}
 	}
-	bare := mayBeBare && q.cfg.Rules() >= seating.Revision5Rules
 	for some := range slices.Chunk(list, state.MaxBundle) {
-		entry := wire.Append(make([]byte, 0, 144*len(some)), &state.Entry{Bundle: some, Bare: bare})
-		var proof []byte
-		for i := 0; bare && i < len(some); i++ {
-			proof = append(slices.Grow(proof, (len(some)-i)*signatureSize), some[i].Signature[:]...)
-		}
-		if room -= len(entry) + len(proof) + framing; room < 0 {
+		entry := wire.Append(make([]byte, 0, 144*len(some)), &state.Entry{Bundle: some})
+		if room -= len(entry) + framing; room < 0 {
 			break
 		}
-		entries, proofs = append(entries, entry), append(proofs, proof)
+		entries = append(entries, entry)
 	}
-	return entries, proofs
+	return entries
+}
+
+// Prepare says whether to verify moves as they come, so that Propose will be quick.
+func (q *Queue) Prepare(soon bool) {
+	q.soon.Store(soon)
+	host.Wake(q.due)
+}
+
+func (q *Queue) keepVerifying(ctx context.Context) {
+	workers := max(1, runtime.GOMAXPROCS(0)/2) // The rest are for answers, and for consensus.
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-q.due:
+		}
+		for q.soon.Load() && q.Waiting() > 0 && ctx.Err() == nil {
+			next := q.nextUnverified(workers * batchSize)
+			q.verifyInTime(next, workers)
+			if len(next) < batchSize {
+				host.Sleep(ctx, linger)
+			}
+		}
+	}
+}
+
+// nextUnverified goes through the moves in order. Each sweep has it begin again.
+func (q *Queue) nextUnverified(limit int) (list []check) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for ; q.ahead < len(q.order) && len(list) < limit; q.ahead++ {
+		if h := q.order[q.ahead]; h.stage == unverified {
+			list = append(list, check{held: h, signed: h.move})
+		}
+	}
+	return list
 }
 
 // A check is of the move that was held when it began.
@@ -72,7 +103,7 @@ func (q *Queue) oldest(limit int) []check {
 }
 
 // verifyInTime verifies as many as it can, the first ones first.
-func (q *Queue) verifyInTime(all []check) {
+func (q *Queue) verifyInTime(all []check, workers int) {
 	var unknown []*check
 	for i := range all {
 		if !all[i].genuine {
@@ -80,7 +111,7 @@ func (q *Queue) verifyInTime(all []check) {
 		}
 	}
 	var g errgroup.Group
-	g.SetLimit(runtime.GOMAXPROCS(0))
+	g.SetLimit(workers)
 	until := time.Now().Add(verifyFor)
 	for some := range slices.Chunk(unknown, batchSize) {
 		g.Go(func() error {

@@ -40,10 +40,9 @@ func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.Respo
 
 // PrepareProposal gives the Bundler half of the block and whatever the pool leaves, so that neither can starve the other.
 func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	var bundles, proofs [][]byte
+	var bundles [][]byte
 	if !e.skipsTurn && !e.isSpared(e.self) {
-		room := r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))
-		bundles, proofs = e.cfg.Bundler.Propose(int(room), e.mayBeBare())
+		bundles = e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
 	}
 	room := r.MaxTxBytes - types.ComputeProtoSizeForTxs(types.ToTxs(bundles))
 	entries := slices.DeleteFunc(r.Txs, func(entry []byte) bool {
@@ -53,7 +52,6 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 		room -= types.ComputeProtoSizeForTxs([]types.Tx{entry})
 		return room < 0
 	})
-	e.proofs.Store(&proofs)
 	return &abci.ResponsePrepareProposal{Txs: append(entries, bundles...)}, nil
 }
 
@@ -72,7 +70,7 @@ func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessPropos
 }
 
 // verifyBlock passes a block that a quorum has prevoted. Members may differ on a hostile proposer's, since each knows other
-// entries at first hand: see Bundler. If some have locked on it, the rest must not refuse it for ever.
+// entries at first hand: see Large. If some have locked on it, the rest must not refuse it for ever.
 func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
 	now := e.signer.state
 	for round := int32(0); now.Height == r.Height && round <= now.Round; round++ {
@@ -80,7 +78,7 @@ func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
 			return nil
 		}
 	}
-	return e.pool.verifyAll(e.leftToVerify(r.Hash, r.Txs))
+	return e.pool.verifyAll(r.Txs)
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
@@ -101,7 +99,6 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		return nil, err
 	}
 	e.height.Store(r.Height)
-	e.completed.Clear()
 	defer e.applied.Notify()
 	e.pool.applied(r.Height, r.Txs)
 	e.weight += snapshotBytes / e.cfg.snapshotBlocks
@@ -113,6 +110,7 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	e.weight += e.lastSize
 
 	e.expectTurn(before.NextValidators, r.Height+1, 0)
+	e.cfg.Bundler.Prepare(e.proposesAfter(before.NextValidators))
 	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
 }

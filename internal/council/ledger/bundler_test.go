@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,35 +16,20 @@ import (
 
 // A tray is a Bundler that holds entries until its member's list has them.
 type tray struct {
-	member    *member
-	mu        sync.Mutex
-	entries   []string
-	proofMark string       // a liar's
-	turns     atomic.Int64 // in which it has proposed
+	member  *member
+	mu      sync.Mutex
+	entries []string
+	turns   atomic.Int64 // in which it has proposed
 }
 
 func (t *tray) Waiting() int { return len(slices.Concat(t.fitting(maxBlock)...)) }
 
-// An entry "bare..." is valid only to a member that has been handed it, or that gets its proof.
-func (t *tray) Propose(room int, _ bool) (entries, proofs [][]byte) {
-	t.turns.Add(1)
-	entries = t.fitting(room)
-	for _, entry := range entries {
-		proofs = append(proofs, append([]byte(cmp.Or(t.proofMark, "proof of ")), entry...))
-	}
-	return entries, proofs
-}
+func (t *tray) Prepare(bool)                  {}
+func (t *tray) Await([][]byte, time.Duration) {}
 
-func (t *tray) Complete(entries [][]byte, _ time.Duration, fetch func([]int) [][]byte) (left [][]byte) {
-	own := t.fitting(maxBlock)
-	for i, entry := range entries {
-		known := !bytes.HasPrefix(entry, []byte("bare")) || slices.ContainsFunc(own, func(o []byte) bool { return bytes.Equal(o, entry) })
-		if !known && string(slices.Concat(fetch([]int{i})...)) != "proof of "+string(entry) {
-			entry = []byte("bad")
-		}
-		left = append(left, entry)
-	}
-	return left
+func (t *tray) Propose(room int) [][]byte {
+	t.turns.Add(1)
+	return t.fitting(room)
 }
 
 func (t *tray) fitting(room int) (entries [][]byte) {
@@ -113,26 +96,6 @@ func TestProposersThatLeaveOutABundleOnlyDelayIt(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if height() != before {
 			t.Error("blocks go on with nothing to decide")
-		}
-	})
-}
-
-func TestAMemberThatLacksABareEntryGetsItsProofFromTheProposer(t *testing.T) {
-	t.Parallel()
-	fakeclock.Run(t, func(t *testing.T) {
-		c := newCouncil(t, 4)
-		c.delay, c.members[3].tray.proofMark = 20*time.Millisecond, "no proof of "
-		c.start(c.all()...)
-		c.agree(c.all()...)
-		c.hand("bare and false", 3)
-		for _, entry := range []string{"bare 1", "between", "bare 2"} {
-			c.hand(entry, 1)
-		}
-		stop := c.load() // so that the pool's entries come first in the block
-		c.longestGap(12, 0, 1, 2)
-		stop()
-		if m := c.members[0].machine.Load(); !m.holds("bare 1") || !m.holds("bare 2") || m.holds("bare and false") {
-			t.Errorf("the ledger has %q", m.entries())
 		}
 	})
 }

@@ -61,7 +61,6 @@ type engine struct {
 	pool      *pool
 	signer    *signer
 	linking   sync.Mutex // is held to add a peer
-	completed sync.Map   // for each p2p.ID, the *completion of the last block that it brought
 	lastVotes sync.Map   // of each p2p.ID, the last vote of its own that it sent
 
 	height   atomic.Int64                       // of the last block applied
@@ -74,7 +73,6 @@ type engine struct {
 	seals  map[string][]seal // as on the disk
 	opened int64             // the height at which it was opened
 
-	proofs       atomic.Pointer[[][]byte] // of the Bundler's entries in the block that it last proposed
 	encoded      encodedBlocks
 	listed       atomic.Pointer[listing]
 	unsound      atomic.Bool    // see unsoundFile

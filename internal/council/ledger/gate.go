@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -15,7 +16,11 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-const maxVote = 512 // bytes
+const (
+	maxVote = 512 // bytes
+	// entriesWait is how much of the time for a proposal a member may spend waiting to be sent its entries.
+	entriesWait = 200 * time.Millisecond
+)
 
 // A gate stands between the links and CometBFT's consensus. Many strings of bytes decode to blocks with
 // one hash, and CometBFT panics if it holds one of them while a quorum votes for another. So the gate
@@ -75,7 +80,6 @@ func (g *gate) RemovePeer(peer p2p.Peer, reason any) {
 	g.mu.Lock()
 	delete(g.blocks, peer.ID())
 	g.mu.Unlock()
-	g.engine.completed.Delete(peer.ID())
 	g.Reactor.RemovePeer(peer, reason)
 }
 
@@ -122,7 +126,7 @@ func (g *gate) take(from p2p.ID, m *cmtcons.BlockPart) []*types.Part {
 			return nil
 		}
 		if now.Step <= cstypes.RoundStepPropose { // This member has yet to vote on it.
-			g.engine.completed.Store(from, &completion{block.Hash(), g.complete(block, proposerOf(now.Validators))})
+			g.awaitEntries(block)
 		}
 		b.passed = true
 		g.engine.received.Store(&step{Height: m.Height, Round: m.Round})
@@ -131,16 +135,15 @@ func (g *gate) take(from p2p.ID, m *cmtcons.BlockPart) []*types.Part {
 	return nil
 }
 
-// complete holds up only the link that brought a block, and gives up the gate's lock meanwhile. Consensus would do nothing else if it waited.
-func (g *gate) complete(block *types.Block, proposer Key) [][]byte {
+// awaitEntries holds up only the link that brought a block, and gives up the gate's lock meanwhile. Consensus would do nothing else if it waited.
+func (g *gate) awaitEntries(block *types.Block) {
 	g.mu.Unlock()
 	defer g.mu.Lock()
-	e, patience := g.engine, entriesWait
-	if e.isSpared(e.self) {
+	patience := entriesWait
+	if g.engine.isSpared(g.engine.self) {
 		patience = timeFor(maxBlock) // as in pace
 	}
-	fetch := func(places []int) [][]byte { return e.fetchProofs(proposer, places, len(block.Txs)) }
-	return e.cfg.Bundler.Complete(block.Txs.ToSliceOfBytes(), patience, fetch)
+	g.engine.cfg.Bundler.Await(block.Txs.ToSliceOfBytes(), patience)
 }
 
 // partsOf returns the parts that a set has so far.

@@ -5,7 +5,6 @@
 //   - links.go, peer.go: connections through the host's dialer, and a status that members poll from one another
 //   - pool.go: a fair quota of waiting entries for each member
 //   - turns.go: which proposers are not waited for
-//   - proofs.go: what is left out of a block, for those who need it
 //   - catchup.go, snapshot.go, database.go: fetching the blocks or the snapshot that a member lacks
 //   - audit.go: the check of each snapshot, before older ones are dropped for it
 //   - gate.go, log.go, unstick.go: what keeps other members, or a bad log, from stopping CometBFT
@@ -102,6 +101,7 @@ type Large interface {
 	// Size is about the length of what Save writes. Equal states must give equal sizes.
 	Size() int
 	// VerifyAll is a quicker way to find that some entries all pass Verify. If it is false, they may still do so.
+	// It may do without a signature if this member knows at first hand that the signer sent the entry.
 	VerifyAll(entries [][]byte) bool
 }
 
@@ -109,19 +109,20 @@ type Large interface {
 type Bundler interface {
 	// Waiting returns about how many bytes of them it has.
 	Waiting() int
-	// Propose returns some that fit in so many bytes of a block, and a proof of each. It keeps them until they are applied.
-	// They pass Verify, unless they may be bare: they then do so once they are completed with their proofs.
-	Propose(room int, mayBeBare bool) (entries, proofs [][]byte)
-	// Complete returns what is left to verify of a proposed block. It leaves out what this member knows at first hand, and may
-	// wait so long for that. Fetch asks the proposer for the proofs of some entries, and may give only the first few.
-	Complete(entries [][]byte, patience time.Duration, fetch func(places []int) (proofs [][]byte)) [][]byte
+	// Propose returns some that pass Verify and fit in so many bytes of a block. It keeps them until they are applied.
+	Propose(room int) [][]byte
+	// Prepare is told after each block whether this member is likely to propose the one after next.
+	Prepare(soon bool)
+	// Await is called before the entries of a proposed block are verified. It may wait so long for those that are still on their way to it.
+	Await(entries [][]byte, patience time.Duration)
 }
 
 type noBundler struct{}
 
-func (noBundler) Waiting() int                                                            { return 0 }
-func (noBundler) Propose(int, bool) (_, _ [][]byte)                                       { return nil, nil }
-func (noBundler) Complete(all [][]byte, _ time.Duration, _ func([]int) [][]byte) [][]byte { return all }
+func (noBundler) Prepare(bool)                  {}
+func (noBundler) Await([][]byte, time.Duration) {}
+func (noBundler) Waiting() int                  { return 0 }
+func (noBundler) Propose(int) [][]byte          { return nil }
 
 // Config is what a Ledger needs.
 type Config struct {

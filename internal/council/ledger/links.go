@@ -180,8 +180,6 @@ func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
 			e.describe(&s, asker)
 		}
 		_ = json.NewEncoder(w).Encode(s)
-	case e != nil && r.URL.Path == proofsPath:
-		_ = json.NewEncoder(w).Encode(e.proofsAt(placesIn(r.URL.RawQuery)))
 	case e != nil:
 		e.serveCatchUp(w, r, asker)
 	}

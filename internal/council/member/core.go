@@ -24,7 +24,6 @@ import (
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/server/rpc"
@@ -74,7 +73,7 @@ func (m *Core) Open() error {
 	m.Shed = m.Metrics.Counter("council_shed_total", "Requests turned away with a hint for lack of room.")
 	m.refused = m.Metrics.Counter("council_refused_total", "Requests that were malformed, forged or expired.")
 	m.Clock = &Clock{Clock: m.Host.NewClock()}
-	m.Moves = bundler.New(bundler.Config{View: m.View, Network: m.Agreed, Rules: func() seating.Rules { return seating.Rules(m.Machine.Rules()) }, Now: m.Clock.Now, Wake: func() { m.Ledger.Wake() }})
+	m.Moves = bundler.New(bundler.Config{View: m.View, Network: m.Agreed, Now: m.Clock.Now, Wake: func() { m.Ledger.Wake() }})
 	return m.Clock.Load(m.Dir)
 }
 

@@ -97,7 +97,7 @@ func (m *Machine) view(f func(*state.State)) {
 func (m *Machine) Verify(entry []byte) error { return state.Verify(m.network.Load(), entry) }
 
 func (m *Machine) VerifyAll(entries [][]byte) bool {
-	return state.VerifyAll(m.network.Load(), entries)
+	return state.VerifyAll(m.network.Load(), entries, m.moves.Unchecked)
 }
 
 func (m *Machine) Members() (version uint64, keys []ledger.Key) {

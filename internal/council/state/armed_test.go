@@ -32,20 +32,7 @@ func (x *table) shortMove(spare int, from record.Seed, why message.Reason) Entry
 // moves applies a bundle of one move, and reports whether it bought a home.
 func (x *table) moves(e Entry) bool { return x.apply(e).Moves[0].Home != 0 }
 
-// A member of revision 4 cannot read one, and so refuses it.
-func TestABareBundleCountsOnlyUnderTheRulesOfRevision5(t *testing.T) {
-	for rules, counts := range map[seating.Rules]bool{seating.Revision4Rules: false, seating.Revision5Rules: true} {
-		x := newTable(t)
-		x.apply(x.arming(0, keyOf("client", 0)))
-		x.seating.Upgrade(rules)
-		e := x.shortMove(0, seedOf("client", 0), message.ForBlock)
-		e.Bare = true
-		effects, _ := x.Apply(record.Hash{}, [][]byte{wire.Marshal(&e)})
-		if moved := len(effects.Homed) == 1; moved != counts {
-			t.Errorf("under rules %d it moved: %v", rules, moved)
-		}
-	}
-}
+func all(bundle []message.ShortMove) []message.ShortMove { return bundle }
 
 func TestAShortMoveDoesJustWhatALongOneDoes(t *testing.T) {
 	const people = 60
@@ -151,12 +138,12 @@ func TestEveryByteOfAnArmingAndOfAShortMoveCounts(t *testing.T) {
 	move.Bundle = append(move.Bundle, *message.NewShortMove(x.network.ID(), seedOf("client", 1).Signer(), keyOf("newcomer", 1), message.Move{Time: x.time}, []uint8{1, 2}))
 	for _, e := range []Entry{x.arming(0, keyOf("client", 0)), move} {
 		raw := wire.Marshal(&e)
-		if Verify(x.network, raw) != nil || !VerifyAll(x.network, [][]byte{raw}) {
+		if Verify(x.network, raw) != nil || !VerifyAll(x.network, [][]byte{raw}, all) {
 			t.Fatal("the genuine one fails")
 		}
 		for i := range raw {
 			raw[i] ^= 1
-			if Verify(x.network, raw) == nil || VerifyAll(x.network, [][]byte{raw}) {
+			if Verify(x.network, raw) == nil || VerifyAll(x.network, [][]byte{raw}, all) {
 				t.Errorf("byte %d of %d can be changed", i, len(raw))
 			}
 			raw[i] ^= 1
@@ -186,7 +173,7 @@ func TestASignatureOfMixedOrderHasOneVerdict(t *testing.T) {
 		}, x.network.ID())
 		alone := wire.Marshal(&Entry{Bundle: []message.ShortMove{m}})
 		among := wire.Marshal(&Entry{Bundle: append(slices.Repeat(x.shortMove(0, seedOf("client", 1), message.ForBlock).Bundle, 4*i), m)})
-		if Verify(x.network, alone) != nil || Verify(x.network, among) != nil || !VerifyAll(x.network, [][]byte{among}) {
+		if Verify(x.network, alone) != nil || Verify(x.network, among) != nil || !VerifyAll(x.network, [][]byte{among}, all) {
 			t.Errorf("signature %d fails somewhere", i)
 		}
 	}

@@ -9,10 +9,9 @@ import (
 	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/seating"
 )
 
-// An Entry is one item in a block. It has exactly one of the fields, besides Bare.
+// An Entry is one item in a block. It has exactly one of the fields.
 type Entry struct {
 	MemberReport *MemberReport
 	HomeRequest  *message.HomeRequest
@@ -22,9 +21,6 @@ type Entry struct {
 	Arming       *message.Arming
 	Bundle       []message.ShortMove
 	Revoked      *RevokedReport
-
-	// Bare leaves out the Bundle's signatures, which are half of it. It fails Verify, so members vote for it only by what else they know.
-	Bare bool
 }
 
 // MaxBundle is the most moves in one entry.
@@ -38,7 +34,6 @@ const (
 	holdsBundle
 	holdsLaterReport
 	holdsRevoked
-	holdsBareBundle
 )
 
 func (e *Entry) holds() uint8 {
@@ -49,8 +44,6 @@ func (e *Entry) holds() uint8 {
 		return holdsReport
 	case e.Arming != nil:
 		return holdsArming
-	case e.Bare:
-		return holdsBareBundle
 	case e.Bundle != nil:
 		return holdsBundle
 	case e.Revoked != nil:
@@ -59,26 +52,13 @@ func (e *Entry) holds() uint8 {
 	return holdsOther
 }
 
-// rules returns the first under which every member's program can read the entry.
-func (e *Entry) rules() (first seating.Rules) {
-	switch {
-	case e.Bare:
-		return seating.Revision5Rules
-	case e.holds() > holdsReport:
-		return seating.Revision4Rules
-	}
-	return first
-}
-
-// IsBundle reports whether an entry begins as a bundle does, and so spares decoding the rest.
-func IsBundle(raw []byte) bool {
-	return len(raw) > 1 && (raw[1] == holdsBundle || raw[1] == holdsBareBundle)
-}
+// isNew reports whether released programs cannot read the entry.
+func (e *Entry) isNew() bool { return e.holds() > holdsReport }
 
 func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
 	holds := e.holds()
-	wire.Enum(c, &holds, holdsBareBundle)
+	wire.Enum(c, &holds, holdsRevoked)
 	switch holds {
 	case holdsReport:
 		codeField(c, &e.MemberReport)
@@ -95,12 +75,8 @@ func (e *Entry) Code(c *wire.Codec) {
 	case holdsRevoked:
 		codeField(c, &e.Revoked)
 		return
-	case holdsBundle, holdsBareBundle:
-		code := (*message.ShortMove).Code
-		if holds == holdsBareBundle {
-			e.Bare, code = true, (*message.ShortMove).Body
-		}
-		wire.ListOf(c, &e.Bundle, MaxBundle, func(m *message.ShortMove) { code(m, c) })
+	case holdsBundle:
+		wire.List(c, &e.Bundle, MaxBundle)
 		if len(e.Bundle) == 0 {
 			c.Fail("a bundle is empty")
 		}
@@ -177,11 +153,13 @@ func Verify(n *record.Network, raw []byte) error {
 }
 
 // VerifyAll reports whether some entries all pass Verify, and is quicker. If it is false, they may still do so.
-func VerifyAll(n *record.Network, entries [][]byte) bool {
+// Unchecked is given each bundle, and may leave out the moves that the caller knows to be their owners'.
+func VerifyAll(n *record.Network, entries [][]byte, unchecked func([]message.ShortMove) []message.ShortMove) bool {
 	var checks []batch.Check
 	for _, raw := range entries {
 		var e Entry
 		if wire.Unmarshal(raw, &e) == nil && e.FromClients() {
+			e.Bundle = unchecked(e.Bundle)
 			checks = append(checks, e.Checks(n)...)
 		} else if Verify(n, raw) != nil {
 			return false
@@ -198,8 +176,6 @@ func (e *Entry) Checks(n *record.Network) (checks []batch.Check) {
 	switch {
 	case e.HomeRequest != nil:
 		return []batch.Check{checkWithVoucher(n, e.HomeRequest.Voucher, e.HomeRequest.VerifyWith)}
-	case e.Bare:
-		return []batch.Check{func(record.Verifier) error { return record.ErrForged }}
 	case e.Arming != nil:
 		return []batch.Check{checkWithVoucher(n, &e.Arming.Voucher, e.Arming.VerifyWith)}
 	}

@@ -148,7 +148,7 @@ func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	var wanted []seating.HomeID
 	cutOff := s.cutOff()
 	for i := range raw {
-		if wire.Unmarshal(raw[i], &entries[i]) != nil || !s.Follows(entries[i].rules()) {
+		if wire.Unmarshal(raw[i], &entries[i]) != nil || entries[i].isNew() && !s.Follows(seating.Revision4Rules) {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
 		} else if report := entries[i].MemberReport; report != nil && !reported[report.Member] {
 			if reported[report.Member] = s.applyMemberReport(report); reported[report.Member] {

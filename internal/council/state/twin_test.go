@@ -108,7 +108,7 @@ func (w *walk) armAndMove() []Entry {
 		Reason: oneOf(w, message.ForBlock, message.ForRoom, message.ForVacancy), Avoid: oneOf(w, nil, []uint8{1}),
 	}
 	if w.oneIn(3) {
-		entries = append(entries, Entry{Bundle: []message.ShortMove{move, move}, Bare: w.Follows(seating.Revision5Rules) && w.oneIn(2)})
+		entries = append(entries, Entry{Bundle: []message.ShortMove{move, move}})
 	}
 	return entries
 }

@@ -74,12 +74,11 @@ func NewShortMove(network record.Hash, from record.Signer, spare record.Key, mov
 func (*ShortMove) Kind() Kind { return KindShortMove }
 
 func (m *ShortMove) Code(c *wire.Codec) {
-	m.Body(c)
+	m.body(c)
 	m.Signature.Code(c)
 }
 
-// Body codes all but the signature.
-func (m *ShortMove) Body(c *wire.Codec) {
+func (m *ShortMove) body(c *wire.Codec) {
 	m.From.Code(c)
 	c.Fixed(m.Spare[:])
 	c.U16(&m.Revision)
@@ -90,7 +89,7 @@ func (m *ShortMove) Body(c *wire.Codec) {
 }
 
 func (m *ShortMove) statement(network record.Hash) []byte {
-	return record.Statement(network, "short move", wire.Func(m.Body))
+	return record.Statement(network, "short move", wire.Func(m.body))
 }
 
 // VerifyWith checks the signature.
