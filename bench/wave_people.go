@@ -3,12 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/bits"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 
@@ -87,8 +85,6 @@ type post struct {
 	why          string // they gave those
 	ended        bool
 	sent         []sentBy
-	payloads     [][]byte       // that have come
-	brief        map[int][]byte // replies that wait for theirs, by their place
 }
 
 // A band is the people whom one core plays, with two gateways between them.
@@ -194,9 +190,6 @@ func (w *wave) request(c *person, now time.Time) *post {
 		}
 		request, p.usual, c.putOff = c.move, 2*p.usual+c.moveDelay, false
 		p.batch.Want = uint8(max(1, int(roster.Threshold)-bits.OnesCount64(c.parts)))
-		if c.round == 0 {
-			request = ticket.BriefMove(c.move, roster.Members, int(p.batch.Want))
-		}
 	}
 	tickets := make(ticket.Set, 0, len(c.tickets))
 	p.to = make([]int, 0, len(c.tickets))
@@ -282,13 +275,8 @@ func (b *band) heard(p *post, i int, outcome message.Outcome, now time.Time) {
 	case message.Busy:
 		hint, p.why = outcome.RetryAfter, "shed"
 	case message.Answered:
-		reply, err := p.keys[i].OpenAmong(outcome.Reply, p.payloads)
+		reply, err := p.keys[i].Open(outcome.Reply)
 		switch {
-		case errors.Is(err, ticket.ErrBrief):
-			if p.brief == nil {
-				p.brief = map[int][]byte{}
-			}
-			p.brief[i] = slices.Clone(outcome.Reply)
 		case err != nil:
 			b.counts["WRONG: a reply that does not open"]++
 		case reply.Status == message.Retry, reply.Status == message.WrongEpoch && now.Sub(p.due) > timing.MoveLife:
@@ -297,7 +285,6 @@ func (b *band) heard(p *post, i int, outcome message.Outcome, now time.Time) {
 			b.counts["WRONG: refused: "+reply.Reason]++
 		case p.of == moving:
 			b.decided(p, member, reply)
-			b.complete(p, outcome.Reply)
 		default:
 			b.stands(p, member, reply)
 		}
@@ -315,21 +302,6 @@ func (b *band) heard(p *post, i int, outcome message.Outcome, now time.Time) {
 	case !p.lingers && bits.OnesCount64(p.answered) >= int(p.batch.Want): // whatever they said
 		p.lingers, p.giveUp = true, now.Add(min(p.batch.Linger, p.giveUp.Sub(now)))
 		b.alarm(p.giveUp.Add(tick), p)
-	}
-}
-
-// complete opens the brief replies that another's payload fits.
-func (b *band) complete(p *post, sealed []byte) {
-	_, payload := message.SplitReply(sealed)
-	if len(payload) == 0 {
-		return
-	}
-	p.payloads = append(p.payloads, slices.Clone(payload))
-	for i, brief := range p.brief {
-		if reply, err := p.keys[i].OpenAmong(brief, p.payloads); err == nil {
-			delete(p.brief, i)
-			b.decided(p, p.to[i], reply)
-		}
 	}
 }
 

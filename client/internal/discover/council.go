@@ -124,9 +124,6 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		if sure := q.sureToAnswer(roster, pending); sure < r.want {
 			r.want, r.linger = max(1, sure), ticketLinger
 		}
-		if move, is := request.(*message.ShortMove); is && number == 0 { // If the whole answers are of no use, the next round has more.
-			r.request = ticket.BriefMove(move, asked, r.want)
-		}
 		r.mayBeSilent = number > 0 // They were before.
 		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			m := asked[i]

@@ -2,7 +2,6 @@ package discover
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
@@ -46,8 +45,10 @@ type round struct {
 	gatewayTimes []timebound.Sample // of the gateways that returned a genuine reply
 }
 
-// A replyKey opens one server's reply, given the payloads of all.
-type replyKey func(sealed []byte, payloads [][]byte) (message.Reply, error)
+// A replyKey opens one server's reply.
+type replyKey interface {
+	Open(sealed []byte) (message.Reply, error)
+}
 
 // seal fills a batch, and returns a key for each server. It is nil for one that cannot be asked.
 func (r *round) seal(network record.Hash, b *message.Batch) []replyKey {
@@ -55,7 +56,7 @@ func (r *round) seal(network record.Hash, b *message.Batch) []replyKey {
 	if r.tickets == nil {
 		for i, key := range b.Seal(network, r.request, r.servers) {
 			if key != nil {
-				keys[i] = func(sealed []byte, _ [][]byte) (message.Reply, error) { return key.Open(sealed) }
+				keys[i] = key
 			}
 		}
 		return keys
@@ -65,7 +66,7 @@ func (r *round) seal(network record.Hash, b *message.Batch) []replyKey {
 		tickets[i] = *r.tickets.From(server.Key)
 	}
 	for i, key := range ticket.Seal(b, r.request, tickets) {
-		keys[i] = key.OpenAmong
+		keys[i] = key
 	}
 	return keys
 }
@@ -100,9 +101,8 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 			if outcome.Delivery != message.Answered || replyKeys[i] == nil {
 				continue
 			}
-			reply, err := replyKeys[i](d.Reply(i), d.SharedPayloads)
-			genuine = genuine || err == nil || errors.Is(err, ticket.ErrBrief)
-			if err == nil {
+			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {
+				genuine = true
 				take(i, reply, a.sample(reply))
 			}
 		}

@@ -2,7 +2,6 @@ package clients
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,11 +53,9 @@ func (d *door) leave(w *mover) {
 
 func (s *sitting) shortMove(opened *ticket.Opened, to recipient) error {
 	m := new(message.ShortMove)
-	sent := ticket.Move{ShortMove: m}
-	if err := wire.UnmarshalPrefix(opened.Body, &sent); err != nil {
+	if err := wire.UnmarshalPrefix(opened.Body, m); err != nil {
 		return err
 	}
-	to.replier.Brief = slices.Contains(sent.Brief, s.id)
 	if m.From != opened.Identity || !m.Spends(opened.Spare) {
 		return record.ErrForged
 	}
@@ -217,8 +214,6 @@ func (d *Desk) answerMovers(movers []*mover, answer *ticket.Answer) {
 	s := d.newSitting()
 	for _, w := range d.moved.take(movers) {
 		d.counts.homeLatency.ObserveSince(w.Request.came)
-		if !w.Request.to.dropIfWithdrawn() {
-			s.send(&w.Request.to, answer)
-		}
+		s.send(&w.Request.to, answer)
 	}
 }

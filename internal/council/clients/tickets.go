@@ -140,14 +140,13 @@ type sitting struct {
 	ready          bool // the member may speak for the council
 	now, confirmed time.Time
 	roster         uint32
-	id             uint16
 	moveDelay      time.Duration // if all whose questions are held were to move
 	homes          map[uint64]*sight
 }
 
 func (d *Desk) newSitting() *sitting {
 	s := &sitting{Desk: d, homes: map[uint64]*sight{}}
-	s.id, s.ready = d.ID()
+	_, s.ready = d.ID()
 	s.now, s.confirmed, s.roster = d.Clock.Now(), d.Clock.Confirmed(), d.Network.Roster().Version
 	s.moveDelay = d.Moves.Delay(int(d.held.waiters.Load()))
 	return s

@@ -80,9 +80,6 @@ type Opened struct {
 
 // A Replier seals the reply to one request.
 type Replier struct {
-	// Brief leaves out the payload, which the client is to get from another member: see Move.
-	Brief bool
-
 	key, shared record.Seed
 	request     [nonceSize]byte
 }
@@ -146,7 +143,7 @@ func (r *Replier) Append(b []byte, a *Answer, now time.Time, roster uint32) []by
 	}
 	b = cipherOf(&r.key).Seal(b[:at], b[start+4:at], b[at:], r.request[:])
 	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-4))
-	if a.common == nil || r.Brief {
+	if a.common == nil {
 		return b
 	}
 	return cipherOf(&r.shared).Seal(b, a.digest[:nonceSize], a.common, nil)
@@ -154,14 +151,8 @@ func (r *Replier) Append(b []byte, a *Answer, now time.Time, roster uint32) []by
 
 var errNotItsReply = errors.New("the reply does not belong to the request")
 
-// ErrBrief is for a reply that is genuine, but has left its payload to others who have not given it.
-var ErrBrief = errors.New("the reply lacks its payload")
-
 // Open returns the reply, if the ticket's member wrote it for this request.
-func (k *ReplyKey) Open(sealed []byte) (message.Reply, error) { return k.OpenAmong(sealed, nil) }
-
-// OpenAmong is Open for a reply that may be brief. It then takes whichever fits of the other members' payloads.
-func (k *ReplyKey) OpenAmong(sealed []byte, others [][]byte) (reply message.Reply, _ error) {
+func (k *ReplyKey) Open(sealed []byte) (reply message.Reply, _ error) {
 	head, payload := message.SplitReply(sealed)
 	if len(head) < 4+nonceSize {
 		return message.Reply{}, errNotItsReply
@@ -181,15 +172,10 @@ func (k *ReplyKey) OpenAmong(sealed []byte, others [][]byte) (reply message.Repl
 	if digest == nil {
 		return reply, nil
 	}
-	failure := ErrBrief
-	if len(payload) > 0 {
-		others, failure = [][]byte{payload}, errNotItsReply
+	common, err := k.payload.Open(nil, digest[:nonceSize], payload, nil)
+	if err != nil || record.Sum("payload", common) != *digest {
+		return message.Reply{}, errNotItsReply
 	}
-	for _, payload := range others {
-		if common, err := k.payload.Open(nil, digest[:nonceSize], payload, nil); err == nil && record.Sum("payload", common) == *digest {
-			reply.Body = append(reply.Body, common...)
-			return reply, nil
-		}
-	}
-	return message.Reply{}, failure
+	reply.Body = append(reply.Body, common...)
+	return reply, nil
 }

@@ -64,25 +64,6 @@ func TestARequestAndItsReplyArriveWhole(t *testing.T) {
 	}
 }
 
-func TestABriefReplyOpensOnlyWithThePayloadThatItNames(t *testing.T) {
-	b, keys := ask(issue())
-	whole, brief := open(t, b, 0), open(t, b, 1)
-	brief.Brief = true
-	payloadOf := func(r message.Reply) []byte {
-		_, payload := message.SplitReply(whole.Append(nil, Prepare(r), now, 0))
-		return payload
-	}
-	other := message.Reply{Body: bytes.Repeat([]byte{1}, leastCommon), Common: leastCommon}
-	forged := cipherOf(&whole.shared).Seal(nil, Prepare(home).digest[:nonceSize], other.Body, nil)
-	sealed, unfit := brief.Append(nil, Prepare(home), now, 0), [][]byte{nil, payloadOf(other), forged}
-	if _, err := keys[1].OpenAmong(sealed, unfit); err != ErrBrief {
-		t.Errorf("with payloads that do not fit: %v", err)
-	}
-	if got, err := keys[1].OpenAmong(sealed, append(unfit, payloadOf(home))); err != nil || !bytes.Equal(got.Body, home.Body) {
-		t.Errorf("with one that does: %v", err)
-	}
-}
-
 func TestNothingThatWasAlteredOrCutOpens(t *testing.T) {
 	b, keys := ask(issue())
 	o := open(t, b, 0)
