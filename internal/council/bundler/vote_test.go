@@ -50,7 +50,7 @@ func TestOnlyWhoeverProposesAMoveVerifiesIt(t *testing.T) {
 }
 
 func TestAMemberOpensWhatWaitsBeforeItVerifiesABlock(t *testing.T) {
-	const clients, idle = 200, idleLooks * lookEvery
+	const clients, idle, patience = 200, idleLooks * lookEvery, time.Second
 	for name, tc := range map[string]struct {
 		gap         time.Duration // between the moves that it opens
 		least, most time.Duration
@@ -59,7 +59,7 @@ func TestAMemberOpensWhatWaitsBeforeItVerifiesABlock(t *testing.T) {
 		"it has them":      {0, 0, 0, 0},
 		"they are coming":  {time.Millisecond, idle, clients * time.Millisecond, fewLacking},
 		"it was sent none": {time.Hour, idle, idle, clients},
-		"they trickle":     {2 * lookEvery, mostWait, mostWait, clients},
+		"they trickle":     {2 * lookEvery, patience, patience, clients},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withDesk(t, clients, func(d *desk) {
@@ -78,7 +78,7 @@ func TestAMemberOpensWhatWaitsBeforeItVerifiesABlock(t *testing.T) {
 				}()
 				synctest.Wait()
 				began := time.Now()
-				d.Await(block)
+				d.Await(block, patience)
 				if took, left := time.Since(began), len(d.Unchecked(list)); took < tc.least || took > tc.most || left > tc.left {
 					t.Errorf("after %v it would verify %d", took, left)
 				}
