@@ -210,9 +210,7 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(uplink.Count(a.roll.Call())))
 	case purpose == uplink.NoRoom, purpose == uplink.Starved:
-		a.observe(liveness.Strained{Relay: a.relay.key, Drops: purpose == uplink.Starved})
-		stream.SetDeadline(time.Now().Add(uplink.Timeout))
-		uplink.Send(stream, new(uplink.Count))
+		a.takeShortage(purpose, stream)
 	case purpose == uplink.Keep:
 		a.serveDeposit(stream)
 	case purpose == uplink.Bears:
@@ -221,6 +219,19 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(a.leave(purpose)))
 	}
+}
+
+// takeShortage takes the relay's word that it lacks room or processors. It may stand still before it has said for how long.
+func (a *attachment) takeShortage(purpose uplink.Purpose, stream net.Conn) {
+	word := liveness.Strained{Relay: a.relay.key, Drops: purpose == uplink.Starved}
+	a.observe(word)
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	var seconds uplink.Count
+	if word.Drops && uplink.Receive(stream, &seconds, uplink.MaxHello) == nil && seconds > 1 {
+		word.For = time.Duration(seconds-1) * time.Second
+		a.observe(word)
+	}
+	uplink.Send(stream, new(uplink.Count))
 }
 
 // resize takes the number of users that the relay now bears, and echoes it. The next review tells the council.

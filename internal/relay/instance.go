@@ -48,7 +48,7 @@ type instance struct {
 	conns             sync.Map      // its keys are the clients' *meteredConn
 	full              chan struct{} // a client has found no place
 	refused           chan struct{} // one has been turned away, for that or any other lack
-	starved           atomic.Bool   // see watchPace
+	starved           atomic.Uint32 // what it has to tell as uplink.Starved, if not zero
 	toldUsers         atomic.Uint32 // what the portal takes the relay to bear
 	standing          atomic.Pointer[standing]
 	standingChanged   chan struct{}

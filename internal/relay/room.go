@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/timing"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -33,12 +34,16 @@ func (in *instance) refusing() { host.Wake(in.refused) }
 // watchPace has the portal told while the relay is starved. Otherwise its clients would take it for blocked, and the portal for
 // dead. Drops alone are not told, or a censor could keep people on a blocked relay with a few bad packets.
 func (in *instance) watchPace(ctx context.Context, meter *host.Meter) {
+	var losing uint32 // checks in a row
 	for last := host.Steady(); host.Sleep(ctx, paceCheck); {
 		now := host.Steady()
+		if losing++; meter.Between(last, now).Lost == 0 {
+			losing = 0
+		}
 		// Drops go on while it works through what has queued, and are known a second late.
-		goesOn := meter.Between(last, now).Lost > 0 || meter.Between(last.Add(-paceCheck), now).Drops > 0
+		goesOn := losing > 0 || meter.Between(last.Add(-paceCheck), now).Drops > 0
 		if goesOn && meter.Between(last.Add(paceCheck-timing.Settle), now).Starved() {
-			in.starved.Store(true)
+			in.starved.Store(max(losing, 1))
 			in.refusing()
 		}
 		last = now
@@ -52,11 +57,11 @@ func (in *instance) tellRefusals(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-in.refused:
-			purpose := uplink.NoRoom
-			if in.starved.Swap(false) {
-				purpose = uplink.Starved
+			purpose, request := uplink.NoRoom, wire.Coder(nil)
+			if seconds := in.starved.Swap(0); seconds > 0 {
+				purpose, request = uplink.Starved, new(uplink.Count(seconds))
 			}
-			if u, err := in.awaitUplink(ctx); err == nil && u.Call(ctx, purpose, nil, new(uplink.Count)) != nil {
+			if u, err := in.awaitUplink(ctx); err == nil && u.Call(ctx, purpose, request, new(uplink.Count)) != nil {
 				host.Wake(in.refused)
 			}
 			host.Sleep(ctx, time.Second)

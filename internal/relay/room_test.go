@@ -34,8 +34,8 @@ func TestARelayTellsOfItsStallsAndNotOfDropsAlone(t *testing.T) {
 				}
 			}()
 			in.watchPace(ctx, meter)
-			if in.starved.Load() != c.told || (len(in.refused) > 0) != c.told {
-				t.Errorf("%s: told is %v", name, !c.told)
+			if (in.starved.Load() >= 3) != c.told || (len(in.refused) > 0) != c.told { // Bug 5282: it says for how long.
+				t.Errorf("%s: it tells of %d s", name, in.starved.Load())
 			}
 		})
 	}

@@ -66,7 +66,8 @@ type (
 	// Strained says that a relay is short of room or of processors, by its own word.
 	Strained struct {
 		Relay record.Key
-		Drops bool // it lacks processors, and may be losing clients' packets though the portal's pass
+		Drops bool          // it lacks processors, and may be losing clients' packets though the portal's pass
+		For   time.Duration // it has done so for at least so long
 	}
 	// Acknowledged says that a machine has taken all that was sent on a relay's uplink, though the relay has not answered.
 	Acknowledged struct {

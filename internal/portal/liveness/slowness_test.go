@@ -236,6 +236,10 @@ func TestARelayThatIsKnownToBeStarvedIsKept(t *testing.T) {
 			b.wait(3*s, r)
 			b.standStill(r, d)
 		},
+		"by one word of a shortage that has lasted": func(b *bench, r *host, d time.Duration) { // Bug 5282.
+			b.step(liveness.Strained{Relay: r.key, Drops: true, For: 2 * s})
+			b.standStill(r, d)
+		},
 		"by its machine": func(b *bench, r *host, d time.Duration) { b.machineAcknowledges(r, r.rtt, d) },
 	} {
 		for _, with := range []company{sibling, standby, siblingDown, lone} {
