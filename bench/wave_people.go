@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,6 +63,8 @@ type person struct {
 	home      uint64        // that it has moved to
 	parts     uint64        // the members who have given theirs of that home's key
 	hasRecord bool
+	partAt    []time.Duration // when each member first gave its part, from due
+	partFrom  uint64
 	putOff    bool                      // so it signs its move again
 	reached   [served + 1]time.Duration // when it came to each stage, from due
 }
@@ -82,6 +86,9 @@ type post struct {
 	hints        []time.Duration
 	why          string // they gave those
 	ended        bool
+	sent         []sentBy
+	payloads     [][]byte       // that have come
+	brief        map[int][]byte // replies that wait for theirs, by their place
 }
 
 // A band is the people whom one core plays, with two gateways between them.
@@ -134,6 +141,7 @@ func (w *wave) load(share, shares int, up func(), after func([]*person) bool) bo
 		return false
 	}
 
+	fmt.Println("the wave will begin at", w.at.UnixMilli())
 	time.Sleep(time.Until(w.at))
 	w.begun.Store(true)
 	before := cpuTime()
@@ -186,6 +194,9 @@ func (w *wave) request(c *person, now time.Time) *post {
 		}
 		request, p.usual, c.putOff = c.move, 2*p.usual+c.moveDelay, false
 		p.batch.Want = uint8(max(1, int(roster.Threshold)-bits.OnesCount64(c.parts)))
+		if c.round == 0 {
+			request = ticket.BriefMove(c.move, roster.Members, int(p.batch.Want))
+		}
 	}
 	tickets := make(ticket.Set, 0, len(c.tickets))
 	p.to = make([]int, 0, len(c.tickets))
@@ -250,7 +261,11 @@ func (b *band) send(p *post, now time.Time) {
 	if p.held.After(now) {
 		next = p.held
 	}
-	next = next.Add(min(3*clientRTT/2+p.usual<<p.copies, maxAlone<<p.copies))
+	grace := time.Duration(0) // as in package schedule
+	if p.copies == 0 {
+		grace = timing.DoorWait
+	}
+	next = next.Add(min(3*clientRTT/2+p.usual<<p.copies+grace, maxAlone<<p.copies))
 	p.copies, p.open = p.copies+1, p.open+len(p.to)
 	if p.copies == maxCopies || next.After(p.giveUp) {
 		next = p.giveUp.Add(tick)
@@ -267,8 +282,13 @@ func (b *band) heard(p *post, i int, outcome message.Outcome, now time.Time) {
 	case message.Busy:
 		hint, p.why = outcome.RetryAfter, "shed"
 	case message.Answered:
-		reply, err := p.keys[i].Open(outcome.Reply)
+		reply, err := p.keys[i].OpenAmong(outcome.Reply, p.payloads)
 		switch {
+		case errors.Is(err, ticket.ErrBrief):
+			if p.brief == nil {
+				p.brief = map[int][]byte{}
+			}
+			p.brief[i] = slices.Clone(outcome.Reply)
 		case err != nil:
 			b.counts["WRONG: a reply that does not open"]++
 		case reply.Status == message.Retry, reply.Status == message.WrongEpoch && now.Sub(p.due) > timing.MoveLife:
@@ -277,6 +297,7 @@ func (b *band) heard(p *post, i int, outcome message.Outcome, now time.Time) {
 			b.counts["WRONG: refused: "+reply.Reason]++
 		case p.of == moving:
 			b.decided(p, member, reply)
+			b.complete(p, outcome.Reply)
 		default:
 			b.stands(p, member, reply)
 		}
@@ -294,6 +315,21 @@ func (b *band) heard(p *post, i int, outcome message.Outcome, now time.Time) {
 	case !p.lingers && bits.OnesCount64(p.answered) >= int(p.batch.Want): // whatever they said
 		p.lingers, p.giveUp = true, now.Add(min(p.batch.Linger, p.giveUp.Sub(now)))
 		b.alarm(p.giveUp.Add(tick), p)
+	}
+}
+
+// complete opens the brief replies that another's payload fits.
+func (b *band) complete(p *post, sealed []byte) {
+	_, payload := message.SplitReply(sealed)
+	if len(payload) == 0 {
+		return
+	}
+	p.payloads = append(p.payloads, slices.Clone(payload))
+	for i, brief := range p.brief {
+		if reply, err := p.keys[i].OpenAmong(brief, p.payloads); err == nil {
+			delete(p.brief, i)
+			b.decided(p, p.to[i], reply)
+		}
 	}
 }
 
@@ -333,6 +369,9 @@ func (b *band) decided(p *post, member int, reply message.Reply) {
 	}
 	b.noteDecision(c, member, d, reply.Body)
 	c.home = d.Home.ID
+	if c.partFrom&(1<<member) == 0 {
+		c.partFrom, c.partAt = c.partFrom|1<<member, append(c.partAt, time.Since(c.due))
+	}
 	if p.ended {
 		return
 	}
@@ -346,6 +385,9 @@ func (b *band) decided(p *post, member int, reply message.Reply) {
 func (b *band) end(p *post, now time.Time) {
 	c, pause := p.person, clientRTT
 	p.ended = true
+	for _, s := range p.sent {
+		s.gateway.withdraw(s.id)
+	}
 	switch honest := b.roster.HonestAmong(); {
 	case c.stage != p.of, p.agreed >= honest:
 		c.round = 0

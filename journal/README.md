@@ -90,6 +90,7 @@ Read these first.
 - [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1407](1407-successors-after-a-restore.md) A restore lost all since its backup; witnesses now keep the blocks.
 - [4800](4800-whole-needs-a-proof.md) A restore is whole only with a proof, searches every log, and signs no loss unasked.
+- [5361](5361-witnesses-trade-blocks-for-a-snapshot.md) A witness drops old blocks only for a later snapshot, so no backup is too old.
 
 ## Threshold cryptography
 
@@ -386,7 +387,12 @@ Read these first.
 - [2872](2872-a-wave-at-the-doors.md) A wave at the lifelines' and gateways' doors, and why our HTTP/2 server stays.
 - [3281](3281-what-is-left-of-a-phones-cost.md) What is left of a phone's cost, and a gateway's and a lifeline's on quiet cores.
 - [5121](5121-what-the-fixes-cost-in-a-wave.md) What revision 5's fixes cost in a wave, and a fault that only the timing found.
+- [5140](5140-choosing-hosts.md) The rule by which the whole country's hosts are chosen, and what its rehearsals showed.
+- [5142](5142-a-second-reading-of-the-tests.md) A second reading of the tests that changed in revision 5: thirteen were looser.
+- [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
+- [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
 - [5280](5280-the-time-that-a-portal-could-not-watch.md) A late portal makes up only for the time that it could not watch, and finds a death in 6 to 7 s and not 32 to 41.
+- [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
 
 ## The whole country
 

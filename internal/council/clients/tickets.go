@@ -125,19 +125,29 @@ type recipient struct {
 	signed  chan<- message.Reply // has room for it
 }
 
+// dropIfWithdrawn reports whether quicker members have answered, and if so ends the call.
+func (to *recipient) dropIfWithdrawn() bool {
+	withdrawn := to.signed == nil && to.call.Withdrawn()
+	if withdrawn {
+		to.call.Refuse()
+	}
+	return withdrawn
+}
+
 // A sitting gives many answers in a moment, and looks up what they share only once. It must begin after their requests have come.
 type sitting struct {
 	*Desk
 	ready          bool // the member may speak for the council
 	now, confirmed time.Time
 	roster         uint32
+	id             uint16
 	moveDelay      time.Duration // if all whose questions are held were to move
 	homes          map[uint64]*sight
 }
 
 func (d *Desk) newSitting() *sitting {
 	s := &sitting{Desk: d, homes: map[uint64]*sight{}}
-	_, s.ready = d.ID()
+	s.id, s.ready = d.ID()
 	s.now, s.confirmed, s.roster = d.Clock.Now(), d.Clock.Confirmed(), d.Network.Roster().Version
 	s.moveDelay = d.Moves.Delay(int(d.held.waiters.Load()))
 	return s

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -30,7 +31,7 @@ func (e *engine) InitChain(context.Context, *abci.RequestInitChain) (*abci.Respo
 
 // CheckTx accepts what the pool has verified, and the empty entry of pool.wake. That stays for as long as the Bundler has entries.
 func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	wake := len(r.Tx) == 0 && (r.Type == abci.CheckTxType_New || e.cfg.Bundler.Waiting())
+	wake := len(r.Tx) == 0 && (r.Type == abci.CheckTxType_New || e.cfg.Bundler.Waiting() > 0)
 	if wake || e.pool.holds(r.Tx) {
 		return &abci.ResponseCheckTx{}, nil
 	}
@@ -39,7 +40,10 @@ func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.Respo
 
 // PrepareProposal gives the Bundler half of the block and whatever the pool leaves, so that neither can starve the other.
 func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	bundles := e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
+	var bundles [][]byte
+	if !e.skipsTurn && !e.isSpared(e.self) {
+		bundles = e.cfg.Bundler.Propose(int(r.MaxTxBytes - min(r.MaxTxBytes/2, types.ComputeProtoSizeForTxs(types.ToTxs(r.Txs)))))
+	}
 	room := r.MaxTxBytes - types.ComputeProtoSizeForTxs(types.ToTxs(bundles))
 	entries := slices.DeleteFunc(r.Txs, func(entry []byte) bool {
 		if !e.pool.holds(entry) {
@@ -54,12 +58,28 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if err := e.pool.verifyAll(r.Txs); err != nil {
+	if e.isFutile() {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	if err := e.verifyBlock(r); err != nil {
 		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
 	} else if e.mayVote(r.Height, 0, r.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+}
+
+// verifyBlock passes a block that a quorum has prevoted. Members may differ on a hostile proposer's, since each knows other
+// entries at first hand: see Large. If some have locked on it, the rest must not refuse it for ever.
+func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
+	now := e.signer.state
+	for round := int32(0); now.Height == r.Height && round <= now.Round; round++ {
+		if block, ok := now.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(block.Hash, r.Hash) {
+			return nil
+		}
+	}
+	e.cfg.Bundler.Await(r.Txs)
+	return e.pool.verifyAll(r.Txs)
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
@@ -90,11 +110,8 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	}
 	e.weight += e.lastSize
 
-	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
-	proposer := Key(before.NextValidators.GetProposer().PubKey.Bytes())
-	s := e.heardInEra()[proposer]
-	e.proposerDown = proposer != e.self && (s == nil || !s.Ready)
-	e.pace()
+	e.expectTurn(before.NextValidators, r.Height+1, 0)
+	e.cfg.Bundler.Prepare(e.proposesAfter(before.NextValidators))
 	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
 }
@@ -110,14 +127,22 @@ func (e *engine) rest() time.Duration {
 // before it leaves. They are guarded by its lock, so it may be called only while CometBFT calls, or before it starts.
 func (e *engine) pace() {
 	timing, trip := e.config.Consensus, e.lag()/lagTrips+time.Duration(e.signer.disk.Load())
-	// The proposer may still be applying the last block, and the next is likely to be as large.
-	busy := timeFor(e.lastSize)
+	// The proposer may still be applying the last block, and the next is likely to be as large, or to have all that waits.
+	busy := timeFor(min(max(e.lastSize, e.cfg.Bundler.Waiting()), maxBlock))
+	if e.isSpared(e.self) { // It has yet to read what waits, and will be slow to read the block.
+		busy = timeFor(maxBlock)
+	}
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+lagTrips*trip+busy, proposeGrowth+trip
-	if e.proposerDown {
-		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, timing.TimeoutPropose
+	if e.skipsTurn {
+		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, 0
 	}
 	timing.TimeoutPrevote, timing.TimeoutPrevoteDelta = voteGrowth+2*trip, voteGrowth+trip/2
 	timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = voteGrowth/10+trip/2, voteGrowth+trip/2
+	if now := e.signer.state; now.Votes != nil {
+		if block, ok := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); ok && block.IsZero() { // No later vote can decide anything.
+			timing.TimeoutPrecommit, timing.TimeoutPrecommitDelta = 0, 0
+		}
+	}
 	e.pool.lag.Store(int64(2 * lagTrips * trip))
 }
 

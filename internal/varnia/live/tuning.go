@@ -1,6 +1,8 @@
 package live
 
 import (
+	"context"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"time"
@@ -50,12 +52,9 @@ func (c *country) scheduling(kind string) func() error {
 }
 
 // yields reports whether a kind of process gets only the processors that others on its machine leave. Thousands of phones yield
-// to relays and nodes. Gateways and lifelines yield to a portal, since a client can turn to another of those.
+// to relays and nodes.
 func (c *country) yields(kind string) bool {
-	if kind == clientsPart {
-		return c.Layout.Shared() && c.Layout.Inland == 0 && c.Scenario.Demand.Online > 0
-	}
-	return c.vast() && scenario.Role(kind).Fronted() && len(c.local(scenario.Portal)) > 0
+	return kind == clientsPart && c.Layout.Shared() && c.Layout.Inland == 0 && c.Scenario.Demand.Online > 0
 }
 
 // vast reports whether a run is populous, and on several machines.
@@ -88,6 +87,15 @@ func (c *country) claims() (perOnline, perCarried int) {
 		return 1200 << 10, 320 << 10
 	}
 	return 600 << 10, 200 << 10
+}
+
+// collectBeforeWave has a part of many phones or relays collect its garbage shortly before the first wave of a vast run. A collection
+// in the wave would stall hundreds of them together, as none of their own would. Servers are left as they are.
+func (c *country) collectBeforeWave(ctx context.Context) {
+	const soonest, latest = 25 * time.Second, 15 * time.Second // A relay that it stalled has stopped saying so by then.
+	if wave, ok := c.Scenario.FirstWave(); ok && c.vast() && c.sleepUntil(ctx, wave-latest-rand.N(soonest-latest)) {
+		runtime.GC()
+	}
 }
 
 // claimMemory touches memory that the heap will need. Otherwise the kernel would

@@ -1,0 +1,165 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// Members propose in turn. The turn of one that is down, far behind or short of processors would cost a whole
+// timeout, so all vote for no block at once. A wrong guess costs time, and nothing else.
+
+const (
+	// A vote is overdue once enough others to include an honest one voted so long ago, and a round trip more.
+	overdueAfter = 100 * time.Millisecond
+	// A member says that it is starved if it was for one of the last few periods. A wave's moves follow its questions after a lull.
+	starvedOver, starvedPeriods = 2 * time.Second, 4
+)
+
+// A turnout has the votes that members have sent of their own. Their links vouch for those, and their signatures are not checked.
+type turnout struct {
+	mu     sync.Mutex
+	voters map[p2p.ID]voter // bounded by the rosters
+}
+
+type voter struct {
+	last   *cmtproto.Vote
+	height int64     // the highest at which it has voted
+	owes   time.Time // since when enough others have voted at a later one, if they have
+}
+
+func (v voter) owing() time.Duration {
+	if v.owes.IsZero() {
+		return 0
+	}
+	return time.Since(v.owes)
+}
+
+// note takes a member's vote. Once so many have voted at a height, the rest are due to.
+func (t *turnout) note(from p2p.ID, vote *cmtproto.Vote, enough int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.voters == nil {
+		t.voters = map[p2p.ID]voter{}
+	}
+	v := t.voters[from]
+	if vote.Height > v.height {
+		v = voter{height: vote.Height}
+	}
+	v.last = vote
+	t.voters[from] = v
+	for _, other := range t.voters {
+		if other.height >= vote.Height {
+			enough--
+		}
+	}
+	for id, other := range t.voters {
+		if enough <= 0 && other.height < vote.Height && other.owes.IsZero() {
+			other.owes = time.Now()
+			t.voters[id] = other
+		}
+	}
+}
+
+func (t *turnout) of(member Key) voter {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.voters[p2p.PubKeyToID(member.comet())]
+}
+
+func (l *Ledger) isStarved() bool {
+	for i, end := 0, host.Steady(); i < starvedPeriods; i, end = i+1, end.Add(-starvedOver) {
+		if l.meter.Between(end.Add(-starvedOver), end).Starved() {
+			return true
+		}
+	}
+	return false
+}
+
+// isSpared reports whether a member says that it is short of processors, and no more do than may be faulty. It then leaves the
+// Bundler's entries to the others, since they are dear to propose. If more were spared, hostile members would get most turns.
+func (e *engine) isSpared(member Key) bool {
+	var starved []Key
+	if e.isStarved() {
+		starved = append(starved, e.self)
+	}
+	for key, s := range e.heardInEra() {
+		if s.Starved {
+			starved = append(starved, key)
+		}
+	}
+	return slices.Contains(starved, member) && len(starved) < witnesses(len(e.cfg.Peers()))
+}
+
+// The rest of this file may be called only while CometBFT calls.
+
+// voting is called as this member is asked for a vote.
+func (e *engine) voting() {
+	now := e.signer.state
+	e.expectTurn(now.Validators.CopyIncrementProposerPriority(1), now.Height, now.Round+1)
+}
+
+// expectTurn sets the timeouts for the round that comes next. Only the first few are ever skipped, so that wrong guesses cannot go on for ever.
+func (e *engine) expectTurn(members *types.ValidatorSet, height int64, round int32) {
+	e.skipsTurn = int(round) < witnesses(members.Size()) && (e.turnIsLost(height, round) || e.skips(proposerOf(members), round))
+	e.pace()
+}
+
+func proposerOf(members *types.ValidatorSet) Key { return Key(members.GetProposer().PubKey.Bytes()) }
+
+func (e *engine) skips(proposer Key, round int32) bool {
+	s, waiting := e.heardInEra()[proposer], e.cfg.Bundler.Waiting() > 0
+	down := s == nil || !s.Ready
+	switch {
+	case waiting && e.isSpared(proposer):
+		return true
+	case proposer == e.self, e.hasVoted(proposer): // Under load it is often a moment behind, and then says that it is not ready.
+		return false
+	case waiting:
+		return down || e.turnout.of(proposer).owing() > overdueAfter+e.lag()/lagTrips
+	}
+	return down && round == 0 // Nobody waits, and it may have entries that only it can propose.
+}
+
+// proposesAfter reports whether this member has the first turn that will not be skipped, in the block after the one that some members decide.
+func (e *engine) proposesAfter(members *types.ValidatorSet) bool {
+	for round := range int32(witnesses(members.Size())) {
+		if proposer := proposerOf(members.CopyIncrementProposerPriority(round + 1)); !e.skips(proposer, round) {
+			return proposer == e.self && !e.isSpared(e.self)
+		}
+	}
+	return false
+}
+
+// hasVoted reports whether a member has been seen to vote at CometBFT's height.
+func (e *engine) hasVoted(member Key) bool {
+	now := e.signer.state
+	if now.Votes == nil { // Blocks are being replayed.
+		return false
+	}
+	index, _ := now.Validators.GetByAddress(member.comet().Address())
+	return e.turnout.of(member).height >= now.Height || index >= 0 && now.Votes.Prevotes(now.Round).GetByIndex(index) != nil
+}
+
+// turnIsLost reports whether so many have voted for no block that a round can decide none.
+func (e *engine) turnIsLost(height int64, round int32) bool {
+	members, against := e.cfg.Peers(), 0
+	for _, m := range members {
+		if last := e.turnout.of(m.Key).last; last != nil && last.Height == height && last.Round == round && len(last.BlockID.Hash) == 0 {
+			against++
+		}
+	}
+	return against >= witnesses(len(members))
+}
+
+// isFutile reports whether the others will not vote for the block that has been proposed. To join them ends the round sooner.
+func (e *engine) isFutile() bool {
+	now := e.signer.state
+	return e.turnIsLost(now.Height, now.Round) || e.skipsTurn && e.isSpared(proposerOf(now.Validators))
+}
