@@ -12,7 +12,7 @@ func (m *Machine) Mislead(tamper func(*Evidence)) {
 
 // ForgetWhenTheFaultBegan takes away a fault's time to pass.
 func (e *Evidence) ForgetWhenTheFaultBegan() {
-	e.Relay.Lost, e.Excused, e.Line.lapses = time.Time{}, time.Time{}, nil
+	e.Relay.Lost, e.Relay.Answered, e.Excused, e.Line.lapses = time.Time{}, time.Time{}, time.Time{}, nil
 }
 
 // ForgetEarlierDrops leaves only the moment at which they ended.

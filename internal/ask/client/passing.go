@@ -12,7 +12,7 @@ import (
 // passedBy returns when the present fault would be over, if it were a passing one. Every fault that only the
 // client has seen gets this time, which runs only while the line works and nothing else explains the failures.
 func (e Evidence) passedBy() time.Time {
-	began := e.Relay.Lost
+	began := machine.Latest(e.Relay.Lost, e.Relay.Answered)
 	if !e.Relay.Connected {
 		began = began.Add(e.roundTrip()) // It may have begun while the first dial's answer was on its way.
 	}

@@ -31,6 +31,7 @@ type tries struct {
 	first      time.Time     // when the first round began
 	sent       time.Time     // when a packet of any first left
 	introduced time.Time     // see Record
+	answered   time.Time     // likewise
 	unanswered time.Time     // when the first began since any last had an answer
 	round      time.Time     // when the last did
 	reached    tunnel.Stage  // the furthest that any has got
@@ -201,6 +202,7 @@ func (m *Machine) Redate() {
 		if r.punched() || r.started == 0 || r.reached >= tunnel.ReachedRelay { // A receipt, or the relay, has shown the timestamp to be good.
 			continue
 		}
+		r.answered = time.Time{}
 		for i := range r.open {
 			r.open[i].guessed = true
 		}
@@ -314,6 +316,9 @@ func (m *Machine) Reached(e machine.Reached) (used bool) {
 		return false
 	}
 	r.unmet, r.unanswered = false, time.Time{}
+	if !r.open[i].guessed && !r.suspect() {
+		r.answered = cmp.Or(r.answered, m.step.Time)
+	}
 	if r.reached == tunnel.ReachedNothing {
 		r.lag = min(max(r.lag, m.step.Time.Sub(r.open[i].began)-m.roundTrip(r)), mostLag) // Each of its later flights may be as late.
 		r.Relay = r.Measured(m.step.Time.Sub(r.open[i].began), m.step.Line.RTT)

@@ -103,6 +103,7 @@ type Record struct {
 	Dialled    time.Time     // since when every dial has failed; zero if the relay is suspect, and has answered since the launch
 	Unanswered time.Time     // since when no dial has had any answer, whether or not it is suspect
 	Introduced time.Time     // when a relay behind NAT first opened a hole for one; zero if it has not
+	Answered   time.Time     // when its address first answered one whose timestamp was sure; zero if it has not, or is suspect
 	Gained     time.Time     // when a dial last got further than those before it; zero if none has got anywhere
 	Lag        time.Duration // how late its first answer came, or behind NAT how much later than its receipts its datagrams have
 	Saved      saved.Relay
@@ -121,7 +122,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	}
 	attempts := append(make([]Attempt, 0, len(r.failed)+len(r.open)), r.failed...)
 	rec := Record{Attempts: attempts, Saved: r.Relay, Connected: r == m.conn.via, OverUDP: r.overUDP(), Frozen: r.frozen(m.step.Time)}
-	rec.Punched, rec.Introduced, rec.Lag = r.punched(), r.introduced, r.lag
+	rec.Punched, rec.Introduced, rec.Answered, rec.Lag = r.punched(), r.introduced, r.answered, r.lag
 	if rec.Since = r.first; len(r.failed) > 0 {
 		rec.Since = r.since
 	}
@@ -144,11 +145,7 @@ func (m *Machine) Record(key record.Key) (_ Record, known bool) {
 	slices.SortStableFunc(rec.Attempts, func(a, b Attempt) int { return a.Began.Compare(b.Began) })
 	// A relay ignores a dial whose timestamp is wrong, and one behind NAT hears none that had no hole. So a fault begins with the first that had its chance.
 	if i := slices.IndexFunc(rec.Attempts, func(a Attempt) bool { return !a.Guessed || a.How == Silent }); i > 0 {
-		began := rec.Attempts[i].Began
-		if r.reached > tunnel.ReachedNothing { // The address may have answered that one too, and the fault begun only then.
-			began = began.Add(m.roundTrip(r))
-		}
-		rec.Lost = machine.Latest(rec.Lost, began)
+		rec.Lost = machine.Latest(rec.Lost, rec.Attempts[i].Began)
 	}
 	if n := len(rec.Attempts); n > 0 && rec.Attempts[n-1].How == Unusable && !r.unusable.IsZero() {
 		rec.Unusable, rec.Lost = true, r.unusable
