@@ -60,5 +60,5 @@ With both portals running only half of the time, 15% of the relays were paused f
 ## What stands in the way
 
 - A relay that dies while it says that it is starved still gets 45 s, and one behind NAT 20 s.
-- In the fifteenth one dead relay of 192 got 45 s, since Varnia's dead keep a kernel that acknowledges, and it was at its portal's own site.
-- One successor in twelve is blocked in `surge`. Its people have it at about 7 s, and need another 7.
+- In the fifteenth one dead relay of 192 got 45 s, since Varnia's dead keep a kernel that acknowledges, and it was at its portal's own site. Varnia now keeps relays 10 ms from servers.
+- One successor in twelve is blocked in `surge`. Its people have it at about 7 s, and need another 7. In a second fifteenth, leaving out its one starved machine, 106 of 240 such people had a relay within 15 s. All 190 verdicts there fell within 0.3 s.
