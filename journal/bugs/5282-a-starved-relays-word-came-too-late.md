@@ -11,4 +11,4 @@ To say it sooner would have been simpler. But each word also begins the 5 s of t
 
 **Cost.** Four bytes in the word. A relay that dies just after its first such word is replaced after 45 s, and not 5.
 
-**Tests.** `TestARelayThatIsKnownToBeStarvedIsKept`, `TestARelayTellsOfItsStallsAndNotOfDropsAlone`, and the one that found it.
+**Tests.** `TestARelayThatIsKnownToBeStarvedIsKept`, `TestARelayTellsOfItsStallsAndNotOfDropsAlone`, and the one that found it, which then passed once on each of its three carriers.
