@@ -58,3 +58,9 @@ The rest of BLS is 1.5 ms to combine, 1.8 to verify and 3.3 to open in constant 
 ## What stands in the way
 
 `wave`'s slowest are those who are blocked 5 s after the relays die, just as the first event's people reach their successors. Their fronts shake hands as promptly as anyone's. But the lifeline's first answer takes about 1 s, against 0.3 to 0.4 in the first event.
+
+*Our wrong guess* was the disk, since a first answer waits up to 1 s for two syncs. So two more pairs timed the lifeline's own steps, with that limit as it is and at 50 ms. In all four runs, and in each second of the waves, the disk took 10 to 39 ms at the median, the pass under 140, and the portal 60 to 260.
+The limit stays. The runs' p99s were 6.3 and 5.6 s with it, and 5.3 and 3.6 without, but that follows the host, which held the cores up for 681, 119, 333 and 6 s. The rest of the second is in the door's queue or in the phones, which were not told apart.
+
+On rented machines a lifeline admitted 530 to 1,240 calls a second, on two to four cores. In a second fifteenth, with the new order and the saved round trip, two such had served nearly all of 7,846 people by 6.2 s. All 100 who took over 8 s were on one host of phones, which lost half of its time to its own host.
+So **the people for each lifeline set the p99,** and 3 ms of processor time before each first byte is what remains to be cut.
