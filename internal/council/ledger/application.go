@@ -78,7 +78,6 @@ func (e *engine) verifyBlock(r *abci.RequestProcessProposal) error {
 			return nil
 		}
 	}
-	e.cfg.Bundler.Await(r.Txs)
 	return e.pool.verifyAll(r.Txs)
 }
 

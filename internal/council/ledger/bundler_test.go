@@ -24,8 +24,8 @@ type tray struct {
 
 func (t *tray) Waiting() int { return len(slices.Concat(t.fitting(maxBlock)...)) }
 
-func (t *tray) Prepare(bool)   {}
-func (t *tray) Await([][]byte) {}
+func (t *tray) Prepare(bool)                  {}
+func (t *tray) Await([][]byte, time.Duration) {}
 
 func (t *tray) Propose(room int) [][]byte {
 	t.turns.Add(1)

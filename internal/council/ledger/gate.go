@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -14,7 +16,11 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-const maxVote = 512 // bytes
+const (
+	maxVote = 512 // bytes
+	// entriesWait is how much of the time for a proposal a member may spend waiting to be sent its entries.
+	entriesWait = 200 * time.Millisecond
+)
 
 // A gate stands between the links and CometBFT's consensus. Many strings of bytes decode to blocks with
 // one hash, and CometBFT panics if it holds one of them while a quorum votes for another. So the gate
@@ -30,7 +36,7 @@ type gate struct {
 
 type heldBlock struct {
 	*types.PartSet
-	checked, passed bool
+	checked, refused, passed bool
 }
 
 // addGate puts a gate in front of the engine's consensus, which must not have started.
@@ -52,7 +58,7 @@ func (g *gate) Receive(e p2p.Envelope) {
 		}
 	case *cmtcons.Vote:
 		if m.Vote != nil && m.Vote.Size() < maxVote && hex.EncodeToString(m.Vote.ValidatorAddress) == string(e.Src.ID()) {
-			g.engine.turnout.note(e.Src.ID(), m.Vote, witnesses(len(g.engine.cfg.Peers())))
+			g.engine.lastVotes.Store(e.Src.ID(), m.Vote)
 		}
 	case *cmtcons.BlockPart:
 		if e.ChannelID != consensus.DataChannel || m.Round < 0 {
@@ -80,7 +86,7 @@ func (g *gate) RemovePeer(peer p2p.Peer, reason any) {
 // expect makes room for a block, in place of the last from that member.
 func (g *gate) expect(from p2p.ID, header types.PartSetHeader) *heldBlock {
 	for _, b := range g.blocks {
-		if b.HasHeader(header) && (b.passed || !b.checked) {
+		if b.HasHeader(header) && !b.refused {
 			g.blocks[from] = b
 			return b
 		}
@@ -114,15 +120,30 @@ func (g *gate) take(from p2p.ID, m *cmtcons.BlockPart) []*types.Part {
 		if _, _ = b.AddPart(part); b.checked || !b.IsComplete() {
 			return nil
 		}
-		err := checkForm(b.PartSet, g.engine.consensus.GetState())
-		if b.checked, b.passed = true, err == nil; b.passed {
-			g.engine.received.Store(&step{Height: m.Height, Round: m.Round})
-			return partsOf(b.PartSet)
+		block, err := checkForm(b.PartSet, g.engine.consensus.GetState())
+		if b.checked, b.refused = true, err != nil; b.refused {
+			g.engine.cfg.Log.Debug("refused a block", "height", m.Height, "err", err)
+			return nil
 		}
-		g.engine.cfg.Log.Debug("refused a block", "height", m.Height, "err", err)
-		return nil
+		if now.Step <= cstypes.RoundStepPropose { // This member has yet to vote on it.
+			g.awaitEntries(block)
+		}
+		b.passed = true
+		g.engine.received.Store(&step{Height: m.Height, Round: m.Round})
+		return partsOf(b.PartSet)
 	}
 	return nil
+}
+
+// awaitEntries holds up only the link that brought a block, and gives up the gate's lock meanwhile. Consensus would do nothing else if it waited.
+func (g *gate) awaitEntries(block *types.Block) {
+	g.mu.Unlock()
+	defer g.mu.Lock()
+	patience := entriesWait
+	if g.engine.isSpared(g.engine.self) {
+		patience = timeFor(maxBlock) // as in pace
+	}
+	g.engine.cfg.Bundler.Await(block.Txs.ToSliceOfBytes(), patience)
 }
 
 // partsOf returns the parts that a set has so far.
@@ -138,26 +159,26 @@ func partsOf(set *types.PartSet) (parts []*types.Part) {
 // checkForm fails unless a whole set of parts is the one form of a block that could follow state. The hash
 // leaves out the encoding, and the height, round and block that the votes for the last block name.
 // CometBFT's own check of those votes is no help, since it remembers its verdict by that same hash.
-func checkForm(parts *types.PartSet, state sm.State) error {
+func checkForm(parts *types.PartSet, state sm.State) (*types.Block, error) {
 	data, err := io.ReadAll(parts.GetReader())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	block, again, err := decodeBlock(data)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case !again.HasHeader(parts.Header()) || len(block.Evidence.Evidence) > 0:
-		return errors.New("the block is not encoded as an honest member would")
+		return nil, errors.New("the block is not encoded as an honest member would")
 	case block.Height != state.LastBlockHeight+1:
-		return errors.New("the block is of another height")
+		return nil, errors.New("the block is of another height")
 	case state.LastBlockHeight > 0:
-		return state.LastValidators.VerifyCommit(state.ChainID, state.LastBlockID, state.LastBlockHeight, block.LastCommit)
+		return block, state.LastValidators.VerifyCommit(state.ChainID, state.LastBlockID, state.LastBlockHeight, block.LastCommit)
 	}
 	if last := block.LastCommit; last.Height != 0 || last.Round != 0 || !last.BlockID.IsZero() || len(last.Signatures) > 0 {
-		return errors.New("the first block names one before it")
+		return nil, errors.New("the first block names one before it")
 	}
-	return nil
+	return block, nil
 }
 
 // decodeBlock returns a block, and the parts into which an honest member would cut it.

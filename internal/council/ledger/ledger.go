@@ -113,16 +113,16 @@ type Bundler interface {
 	Propose(room int) [][]byte
 	// Prepare is told after each block whether this member is likely to propose the one after next.
 	Prepare(soon bool)
-	// Await is called before the entries of a proposed block are verified. It may wait a moment, for those that are still on their way to it.
-	Await(entries [][]byte)
+	// Await is called before the entries of a proposed block are verified. It may wait so long for those that are still on their way to it.
+	Await(entries [][]byte, patience time.Duration)
 }
 
 type noBundler struct{}
 
-func (noBundler) Prepare(bool)         {}
-func (noBundler) Await([][]byte)       {}
-func (noBundler) Waiting() int         { return 0 }
-func (noBundler) Propose(int) [][]byte { return nil }
+func (noBundler) Prepare(bool)                  {}
+func (noBundler) Await([][]byte, time.Duration) {}
+func (noBundler) Waiting() int                  { return 0 }
+func (noBundler) Propose(int) [][]byte          { return nil }
 
 // Config is what a Ledger needs.
 type Config struct {
