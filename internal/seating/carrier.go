@@ -119,7 +119,7 @@ func (s *State) ownWish(from *home, avoid []Carrier) wish {
 		family &= openPorts
 	}
 	out := s.ruledOut(avoid)
-	w := wish{carriers: family &^ out, reach: family &^ out, family: family, ruledOut: out, narrowed: out != 0}
+	w := wish{carriers: family &^ out, reach: family &^ out, family: family, ruledOut: out}
 	if slices.Contains(avoid, StrictLine) {
 		if i := slices.IndexFunc(strictWays[:], func(ways carriers) bool { return s.common(ways&w.reach, family) }); i >= 0 {
 			w.carriers, w.reach = strictWays[i]&w.reach, strictWays[i]&w.reach

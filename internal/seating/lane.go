@@ -63,7 +63,7 @@ type wish struct {
 	reach    carriers // any other is of no use
 	lost     carriers // within reach, but they seem not to work
 	ruledOut carriers // its line itself has shown that they do not
-	narrowed bool     // those of either kind have been taken out of its reach
+	narrowed bool     // neither kind is within reach, and a relay that nobody has left could yet be given
 	family   carriers // its reach, but for those and for a strict line
 	leaving  []*relay
 }

@@ -26,7 +26,7 @@ func (s *State) ruledOut(avoid []Carrier) (out carriers) {
 }
 
 // tooRare returns a retry hint if what w has not ruled out is too rare to be asked for, and otherwise 0. A voucher of some effort may
-// ask for one relay in that many, since as many cheap ones would have met such a relay by chance.
+// ask for one relay in that many. That lets a censor aim the costly rungs' credit at a rare look: see journal 5401.
 func (s *State) tooRare(w wish, effort int) time.Duration {
 	switch {
 	case w.ruledOut == 0 || s.oneIn(max(effort, rarestCarriers), w.reach, w.family):
@@ -45,7 +45,7 @@ func (s *State) withoutLostLooks(w wish) wish {
 		open := r.state < MaybeBlocked || r.state == Serving && !r.maybeBlocked && len(r.homes) < maxShared
 		return rest.has(r) && open && !s.longSilent(r.Portal) && !s.unsaving[r.Portal] && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
 	}
-	if s.rules >= Revision5Rules && rest != w.reach && (slices.ContainsFunc(s.sample(), isRefuge) || s.reserveHas(isRefuge)) {
+	if s.rules >= Revision5Rules && (rest != w.reach || w.ruledOut != 0) && (slices.ContainsFunc(s.sample(), isRefuge) || s.reserveHas(isRefuge)) {
 		w.reach, w.narrowed = rest, true
 	}
 	return w

@@ -288,3 +288,25 @@ func TestRulingOutOneLookAndAvoidingAnotherSinglesOutNoThird(t *testing.T) {
 		t.Error("a cheap voucher that rules out both has a home")
 	}
 }
+
+// Bug 5401. Those who have left it may have another provider.
+func TestWhoeverRulesOutUDPIsGivenARelayThatOthersLeftIfThereIsNoOther(t *testing.T) {
+	n := foundOn(t, 10, 0, func(i int) Carrier {
+		if i == 0 {
+			return reach.TLS
+		}
+		return reach.Punched
+	})
+	n.pass(n.set.Warmup)
+	for i := range 4 {
+		n.Redeem(Redemption{Identity: key('v', i), Effort: 1, Avoid: []Carrier{NoPunch}})
+	}
+	n.pass(n.set.Warmup)
+	for i := range 4 {
+		n.Redeem(Redemption{Identity: key('w', i), From: key('v', i), Effort: 1})
+	}
+	n.pass(time.Hour)
+	if r := n.move(Key{}, reach.UDP, StrictLine, NoPunch, NoUDP); r.Carrier != reach.TLS {
+		t.Error("it got carrier", r.Carrier)
+	}
+}

@@ -28,7 +28,7 @@ A wish was always a preference. Now a client can **rule a look out,** and the co
 
 Doubt is counted in the wallet, so a restart does not begin it again. Counting from the council's first refusal was simpler, but would have trapped people whose visits are short. So did this, if they were [far apart](5400-short-visits-kept-a-look-ruled-out.md).
 
-**A rare look costs effort.** The rule of an eighth keeps a censor from singling out a rare carrier. But n cheap vouchers meet one relay in n by chance, so a voucher of effort n may ask for it, and shows no more for the same work. A cheaper one gets the long hint, at which clients already climb the ladder. That is an argument: the model's censors do not send these wishes.
+**A rare look costs effort.** The rule of an eighth keeps a censor from singling out a rare carrier. But n cheap vouchers meet one relay in n by chance, so a voucher of effort n may ask for it, and shows no more for the same work. A cheaper one gets the long hint, at which clients already climb the ladder. That was an argument, and [it was wrong](5401-two-costs-of-ruling-a-look-out.md): the censor is shown more.
 What is ruled out leaves the reach before any preference is weighed. Otherwise "no UDP, and rather not TLS" would single out a rare `tcp`.
 
 **Result.** The tester's script, once, with one relay in nine on `tcp`: both people paid twice, and were on `tcp` after 17 s. They had paid three times, and could be left without a relay. The script allows one payment, so it still shows the bug.

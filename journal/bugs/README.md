@@ -787,6 +787,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5241](5241-a-fault-during-the-first-good-dial.md) After a wrong clock, a fault got a round trip too little to pass.
 - [4361](4361-a-slow-portal-says-so.md) Portals that stayed slow gave up sound relays.
 - [4364](4364-members-ask-each-other-about-stun.md) Members that had lost their disks denied an outage of STUN.
+- [5401](5401-two-costs-of-ruling-a-look-out.md) An app without UDP got no home, and what a censor gains on a rare look.
 - [5400](5400-short-visits-kept-a-look-ruled-out.md) People whose visits were short and far apart never stopped ruling a look out.
 - [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
