@@ -23,6 +23,6 @@ The rule is `judge.go`: two pure functions, of 45 lines.
 - Asking for files by exact name would have made the command of 259a0610 find nothing at a new witness, and sign a loss.
 - The first recipe lacked the rosters' signatures: see bug 4801.
 
-**The seeded test** is `TestARestoreIsWholeJustWhenItCanBe`. It passed 10,000 seeds before the fixes of 5060 to 5066, in which 5,470 restores were whole, and 3,418 had to be. After them it passed 5,900, when its time ran out. In between it found 4802. On 259a0610, 500 seeds gave 2 restores that were called whole and were not, 143 losses that were signed unasked, and 2 needless refusals. Four more worlds failed in an earlier restore.
+**The seeded test** is `TestARestoreIsWholeJustWhenItCanBe`. It passed 10,000 seeds before the fixes of 5060 to 5066, in which 5,470 restores were whole, and 3,418 had to be. After them it passed 5,900, when its time ran out. In between it found 4802. With the fixes of 5131 and 4406 it passed 10,000 at 80129769, in which 5,561 were whole, and 3,519 had to be. On 259a0610, 500 seeds gave 2 restores that were called whole and were not, 143 losses that were signed unasked, and 2 needless refusals. Four more worlds failed in an earlier restore.
 
 **What it does not draw:** hostile servers, which have their own tests; changes of roster; logs of several files in one era; and snapshots, which leave no trace (limit 90).
