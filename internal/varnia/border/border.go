@@ -37,6 +37,8 @@ type Conditions struct {
 	Loss float64 // share of packets, each way
 	// CutOut and CutIn silently drop all that the dialer sends, or is sent.
 	CutOut, CutIn bool
+	// Gone says that the dialer's machine is no more. Not even its kernel answers on a connection that it has left.
+	Gone bool
 	// PausedUntil holds data back while one end is paused. Its kernel still
 	// completes handshakes and acknowledges, so nobody backs off.
 	PausedUntil time.Time

@@ -124,6 +124,9 @@ func (c *conn) CloseWrite() error {
 
 // Close returns at once. As in TCP, what was written is still delivered.
 func (c *conn) Close() error {
+	if c.out.seen.conditions().Gone {
+		deafen(c.Conn)
+	}
 	c.in.drop()
 	c.out.end(io.EOF)
 	c.out.seen.closed()

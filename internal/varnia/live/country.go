@@ -155,6 +155,7 @@ func (c *country) conditions(plain border.Conditions, near []plan.Fault, to *pla
 	a, b := plan.StateAt(near, t), plan.StateAt(far, t)
 	link.RTT += a.AddedRTT + b.AddedRTT
 	link.Loss = plan.AddLoss(link.Loss, plan.AddLoss(a.AddedLoss, b.AddedLoss))
+	link.Gone = a.Silent
 	silent := a.Silent || b.Silent || c.news.knockedOut(to, t)
 	link.CutOut = link.CutOut || silent || plan.Cut(near, far, t)
 	link.CutIn = link.CutIn || silent || plan.Cut(far, near, t)

@@ -125,7 +125,7 @@ func (m *machine) logNotes() {
 		{s.Demand.Online > 0, fmt.Sprintf("Online clients connected during the warm-up, and are in no crowd. Each asks for a page at the moment that its relay stops working. %.0f%% of them are always downloading, at %d KiB/s.",
 			100*downloading, chunkSize*time.Second/chunkEvery>>10)},
 		{downloadsIdle(s), fmt.Sprintf("A download had that pace from %v before anything that could interrupt it, until as long after. Otherwise it idled, at 1 KiB in %v.", briskFor, idleEvery)},
-		{m.vast(), fmt.Sprintf("Timers could be %v late at gateways, portals and lifelines, and %v at phones, relays, nodes and the border. Each process of phones or relays collected its garbage 15 to 25 s before the first wave. A relay was at least 10 ms from every server.", serverSlack, otherSlack)},
+		{m.vast(), fmt.Sprintf("Timers could be %v late at gateways, portals and lifelines, and %v at phones, relays, nodes and the border. Each process of phones or relays collected its garbage 15 to 25 s before the first wave.", serverSlack, otherSlack)},
 		{len(m.SlowMotion) > 0, "Every clock and timer was slowed, in programs built for that. The kernel's TCP, the real network and disks were not, so they seemed faster. So did each piece of work, while its server had quota left."},
 		{len(m.cfg.Starve) > 0, fmt.Sprintf("All the processes of these roles share one processor: %v.", m.cfg.Starve)},
 		{does(scenario.Throttle) && m.coreScale() != 1, fmt.Sprintf("Each throttle gave %.2f times its cores.", m.coreScale())},

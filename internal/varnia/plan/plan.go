@@ -210,15 +210,7 @@ func (p *Plan) drawSiteRTTs() {
 	}
 }
 
-// leastRelayRTT keeps every relay out of the servers' racks. The real kernel of one that has died still acknowledges what it is
-// sent, and with no delay above that a portal would take it for a living machine's (journal 5140).
-const leastRelayRTT = 10 * time.Millisecond
-
-// RTT returns the round trip between two members.
+// RTT returns the round trip between two members' sites.
 func (p *Plan) RTT(a, b *Member) time.Duration {
-	rtt := p.siteRTT[max(a.Site, b.Site)][min(a.Site, b.Site)]
-	if p.Layout.Shared() && (a.Role == scenario.Relay || b.Role == scenario.Relay) {
-		return max(rtt, leastRelayRTT)
-	}
-	return rtt
+	return p.siteRTT[max(a.Site, b.Site)][min(a.Site, b.Site)]
 }
