@@ -49,7 +49,7 @@ What it does threaten is the end: the answer to the last trial may lie unread. A
 UDP is another matter, since controls go over TCP. Time in which the machine counted a drop, or was starved and cannot count them (any system but Linux, and recent Android), is left out, and the rest is added up.
 The 96 mistakes of [3341](3341-the-country-again.md) were on UDP and on starved machines, and are still unexplained. So 2 s of the 5 must also be free of starvation, even if the counters show nothing.
 
-**What is given up.** A Linux machine that is starved, loses its datagrams uncounted while its TCP is prompt, and has a passing fault of 2 s or more just before or after that, now pays. Limit 324 says so. We know of no machine that loses them so.
+**What is given up.** A Linux machine that is starved, loses its datagrams uncounted while its TCP is prompt, and has a passing fault of 2 s or more just before or after that, now pays. Limit 324 says so. We knew of no machine that loses them so. **The whole country's run had one, and [the trade was taken back](bugs/5143-starvation-counted-against-udp.md).** The figures below for `udp` with stalls are from before that.
 
 | option | verdict |
 |---|---|

@@ -798,3 +798,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent (partly open); so does a lifeline its bytes (4405, open).
 - [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
+- [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.

@@ -72,8 +72,6 @@ const (
 const (
 	// A step that is leastPause overdue shows that the process was paused, as a phone's apps often are.
 	leastPause = 3 * time.Second
-	// leastUnstarved is how much of a fault's time to pass must be free of starvation, if the relay is on UDP.
-	leastUnstarved = 2 * time.Second
 	// dropsLate is how long the machine may take to learn of a drop.
 	dropsLate = time.Second
 	// mostLapses bounds those of each shortage that are remembered.

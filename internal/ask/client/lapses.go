@@ -33,6 +33,11 @@ func (l Lapses) end() time.Time {
 	return l[len(l)-1].to
 }
 
+// meet reports whether any lies partly between two times.
+func (l Lapses) meet(from, to time.Time) bool {
+	return slices.ContainsFunc(l, func(p lapse) bool { return p.to.After(from) && p.from.Before(to) })
+}
+
 // outside returns when d will have passed since some time, outside all of some lapses, if there are no more.
 func outside(d time.Duration, since time.Time, lists ...Lapses) time.Time {
 	all := slices.Concat(lists...)

@@ -23,15 +23,12 @@ func (e Evidence) passedBy() time.Time {
 		began = machine.Latest(began, machine.Earliest(e.runBegan(), r.Introduced).Add(e.roundTrip()))
 	}
 	began = machine.Latest(began, e.Excused)
-	if !e.silent() { // A handshake may fail for the client's own slowness.
+	// A handshake may fail for the client's own slowness. And controls say nothing of datagrams, which a starved machine may lose uncounted.
+	if !e.silent() || e.Relay.OverUDP {
 		return outside(timing.Settle, began, e.Line.lapses, e.Dropped, e.Starved)
 	}
 	// A stall delays an answer, and loses none. If one is long, the controls show it as a lapse of the line.
-	passed := outside(timing.Settle, began, e.Line.lapses, e.Dropped)
-	if e.Relay.OverUDP { // Controls say nothing of datagrams, and a starved machine may lose those uncounted.
-		passed = machine.Latest(passed, outside(leastUnstarved, began, e.Line.lapses, e.Dropped, e.Starved))
-	}
-	return passed
+	return outside(timing.Settle, began, e.Line.lapses)
 }
 
 // portalExplainsUntil returns how long a busy portal could have been the whole fault. It can stall a connection,

@@ -95,6 +95,37 @@ func (w *world) stallsHideAFaultsEnd(*relay) string {
 
 // The path fails for under timing.Settle in all. Between, the machine loses its own datagrams, and learns of that up to a second late.
 func (w *world) dropsSplitAFault(*relay) string {
+	return w.lossesSplitAFault(func() {
+		w.run(w.upTo(time.Second))
+		w.dropping = true
+	})
+}
+
+// Bug 5143. The same, but it is starved meanwhile, and no counter shows a drop.
+func (w *world) starvationSplitsAFault(*relay) string {
+	return w.lossesSplitAFault(func() {
+		w.stepTunnel()
+		w.starved = true
+	})
+}
+
+// The fault passes as late as it may, and then the machine is starved, and loses the datagrams that would have shown that.
+func (w *world) starvationFollowsAFault(*relay) string {
+	return w.passingFaults(func(r *relay) bool {
+		w.set(r, blocked)
+		w.run(timing.Settle - w.upTo(100*time.Millisecond))
+		w.set(r, works)
+		w.run(w.upTo(1500 * time.Millisecond))
+		w.stepTunnel()
+		w.dropsUDP, w.starved = true, true
+		w.run(w.upTo(8 * time.Second))
+		w.stepTunnel()
+		w.dropsUDP, w.starved = false, false
+		return false
+	})
+}
+
+func (w *world) lossesSplitAFault(notice func()) string {
 	return w.passingFaults(func(r *relay) bool {
 		left := timing.Settle - w.upTo(pick(w, 500*time.Millisecond, 3*time.Second))
 		for range 1 + w.random.IntN(3) {
@@ -107,11 +138,10 @@ func (w *world) dropsSplitAFault(*relay) string {
 			}
 			w.say("  the machine drops its datagrams")
 			w.dropsUDP = true
-			w.run(w.upTo(time.Second))
-			w.dropping = true
+			notice()
 			w.run(w.upTo(pick(w, time.Second, 8*time.Second)))
 			w.stepTunnel()
-			w.dropsUDP, w.dropping = false, false
+			w.dropsUDP, w.dropping, w.starved = false, false, false
 		}
 		w.set(r, blocked)
 		w.run(left)

@@ -66,6 +66,8 @@ var promises = map[string]promise{
 	"nor on a machine that is starved":                   {time.Second, (*world).theMachineIsStarved},
 	"nor for a fault whose end it is slow to read":       {time.Second, (*world).stallsHideAFaultsEnd},
 	"nor for a fault on both sides of its own drops":     {time.Second, (*world).dropsSplitAFault},
+	"nor for one on both sides of its own starvation":    {time.Second, (*world).starvationSplitsAFault},
+	"nor for one whose end its starvation hides":         {time.Second, (*world).starvationFollowsAFault},
 	"nor for a relay that is starved":                    {time.Second, (*world).aRelayIsStarved},
 	"nor for a fault on both sides of an outage":         {time.Second, (*world).anOutageSplitsAFault},
 	"nor for a relay that is slow after a fault":         {time.Second, (*world).aRelayIsSlowAfterAFault},

@@ -63,7 +63,9 @@ func (e Evidence) tally() tally {
 		t.passed = machine.Latest(t.passed, machine.Latest(e.Relay.Dialled, e.Line.Resumed, e.Dropped.end()).Add(paths.LongStall-t.wait))
 	}
 	from := machine.Latest(e.Relay.Lost, e.Relay.Dialled, e.Dropped.end(), e.Now.Time.Add(-timing.EvidenceLife))
-	trials := slices.DeleteFunc(slices.Clone(e.Line.Trials), func(k Trial) bool { return k.Sent.Before(from) })
+	trials := slices.DeleteFunc(slices.Clone(e.Line.Trials), func(k Trial) bool {
+		return k.Sent.Before(from) || e.Relay.OverUDP && e.Starved.meet(k.Sent, k.Sent.Add(t.wait))
+	})
 
 	first := e.Relay.Dialled // One blip that hid from the portal would have to explain all since this.
 	if e.Line.Setbacks > 0 && len(trials) > 0 {

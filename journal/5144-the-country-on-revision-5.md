@@ -1,0 +1,1 @@
+# 5144: the whole country on revision 5
