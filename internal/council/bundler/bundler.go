@@ -69,17 +69,15 @@ type Config struct {
 
 // A Queue is safe for concurrent use.
 type Queue struct {
-	cfg                           Config
-	arrived, due, settled, filled chan struct{} // signal the loops of Run
-	size                          atomic.Int64  // of held
-	soon                          atomic.Bool   // see Prepare
-	pace                          pace
+	cfg                      Config
+	arrived, settled, filled chan struct{} // signal the loops of Run
+	size                     atomic.Int64  // of held
+	pace                     pace
 
 	mu        sync.RWMutex
 	held      map[name]*held
 	order     []*held // oldest first. Those that have gone are cleared out from time to time
 	undecided int     // how many could be proposed
-	ahead     int     // how many of order have been verified ahead of a proposal
 	decided   []decision
 }
 
@@ -135,7 +133,7 @@ type decision struct {
 
 // New returns a Queue that is idle until Run.
 func New(cfg Config) *Queue {
-	return &Queue{cfg: cfg, arrived: make(chan struct{}, 1), due: make(chan struct{}, 1), settled: make(chan struct{}, 1), filled: make(chan struct{}, 1), held: map[name]*held{}}
+	return &Queue{cfg: cfg, arrived: make(chan struct{}, 1), settled: make(chan struct{}, 1), filled: make(chan struct{}, 1), held: map[name]*held{}}
 }
 
 // Submit has the ledger decide a move that is paid for with spare, and calls done once: at once, or else from Run.

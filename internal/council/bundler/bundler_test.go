@@ -96,9 +96,11 @@ func bundleOf(m *message.ShortMove) []byte {
 	return wire.Marshal(&state.Entry{Bundle: []message.ShortMove{*m}})
 }
 
-// proposal returns what the member would propose, once it has verified all that it holds.
+const moment = 10 * time.Millisecond
+
+// proposal returns what the member would propose, two moments from now.
 func (d *desk) proposal() (entries [][]byte, list []message.ShortMove) {
-	time.Sleep(2 * linger)
+	time.Sleep(2 * moment)
 	synctest.Wait()
 	entries = d.Propose(2 << 20)
 	for _, raw := range entries {
@@ -232,10 +234,10 @@ func TestAForgerCannotEscapeByChangingItsMove(t *testing.T) {
 			}
 			return d.network
 		}
-		d.Prepare(true)
 		d.submit(0, forgery(0))
-		time.Sleep(Patience)
-		synctest.Wait()
+		for range 10 {
+			d.proposal()
+		}
 		if batches != 1 {
 			t.Errorf("one voucher spoilt %d batches", batches)
 		}
@@ -248,7 +250,7 @@ func TestAVoucherWaitsToBeVerifiedInOnePlace(t *testing.T) {
 		for i := range 3 * batchSize {
 			d.submit(0, d.move(0, time.Duration(i+1)*time.Millisecond))
 		}
-		if places := len(d.nextUnverified(Capacity)); places != 1 {
+		if places := len(d.order); places != 1 {
 			t.Errorf("it has %d places", places)
 		}
 	})
@@ -335,7 +337,7 @@ func TestReplaysCannotKeepOutANewerMove(t *testing.T) {
 		old = d.move(1, time.Second-timing.MoveLife)
 		c = d.submit(1, old)
 		entries, _ := d.proposal()
-		time.Sleep(time.Second - linger)
+		time.Sleep(time.Second - moment)
 		d.block(entries...)
 		d.want("the late one", c, Expired)
 		c = d.submit(1, d.move(1, 0))

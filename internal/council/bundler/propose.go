@@ -1,7 +1,6 @@
 package bundler
 
 import (
-	"context"
 	"runtime"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"example.com/hopscotch/internal/council/batch"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -18,8 +16,8 @@ import (
 
 const (
 	shortestMove = 132 // bytes
-	// A signature costs a third as much in a full batch. So after one that was not full, the next waits for company.
-	batchSize, linger = 256, 10 * time.Millisecond
+	// A signature costs a third as much in a full batch.
+	batchSize = 256
 	// verifyFor is how long a proposer goes on beginning batches. One that is short of processors then leaves the rest to the next.
 	verifyFor = 250 * time.Millisecond
 )
@@ -29,7 +27,7 @@ const (
 func (q *Queue) Propose(room int) (entries [][]byte) {
 	const framing = 8 // of an entry
 	oldest := q.oldest(room / shortestMove)
-	q.verifyInTime(oldest, runtime.GOMAXPROCS(0))
+	q.verifyInTime(oldest)
 	list := make([]message.ShortMove, 0, len(oldest))
 	for _, c := range oldest {
 		if c.genuine {
@@ -44,42 +42,6 @@ func (q *Queue) Propose(room int) (entries [][]byte) {
 		entries = append(entries, entry)
 	}
 	return entries
-}
-
-// Prepare says whether to verify moves as they come, so that Propose will be quick.
-func (q *Queue) Prepare(soon bool) {
-	q.soon.Store(soon)
-	host.Wake(q.due)
-}
-
-func (q *Queue) keepVerifying(ctx context.Context) {
-	workers := max(1, runtime.GOMAXPROCS(0)/2) // The rest are for answers, and for consensus.
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-q.due:
-		}
-		for q.soon.Load() && q.Waiting() > 0 && ctx.Err() == nil {
-			next := q.nextUnverified(workers * batchSize)
-			q.verifyInTime(next, workers)
-			if len(next) < batchSize {
-				host.Sleep(ctx, linger)
-			}
-		}
-	}
-}
-
-// nextUnverified goes through the moves in order. Each sweep has it begin again.
-func (q *Queue) nextUnverified(limit int) (list []check) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for ; q.ahead < len(q.order) && len(list) < limit; q.ahead++ {
-		if h := q.order[q.ahead]; h.stage == unverified {
-			list = append(list, check{held: h, signed: h.move})
-		}
-	}
-	return list
 }
 
 // A check is of the move that was held when it began.
@@ -103,7 +65,7 @@ func (q *Queue) oldest(limit int) []check {
 }
 
 // verifyInTime verifies as many as it can, the first ones first.
-func (q *Queue) verifyInTime(all []check, workers int) {
+func (q *Queue) verifyInTime(all []check) {
 	var unknown []*check
 	for i := range all {
 		if !all[i].genuine {
@@ -111,7 +73,7 @@ func (q *Queue) verifyInTime(all []check, workers int) {
 		}
 	}
 	var g errgroup.Group
-	g.SetLimit(workers)
+	g.SetLimit(runtime.GOMAXPROCS(0))
 	until := time.Now().Add(verifyFor)
 	for some := range slices.Chunk(unknown, batchSize) {
 		g.Go(func() error {

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/host"
 )
 
 // Run asks for blocks and tells results until ctx ends. Callers that still wait then are not called.
@@ -14,7 +13,6 @@ func (q *Queue) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { q.keepWaking(ctx) })
-	wg.Go(func() { q.keepVerifying(ctx) })
 	wg.Go(func() { q.keepSweeping(ctx) })
 	for {
 		select {
@@ -43,7 +41,6 @@ func (q *Queue) keepWaking(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-q.arrived:
-			host.Wake(q.due)
 			q.wake()
 		}
 	}

@@ -95,7 +95,7 @@ func (q *Queue) sweep() int {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.order, q.ahead = append(left, q.order[len(order):]...), 0
+	q.order = append(left, q.order[len(order):]...)
 	if len(q.held) == 0 { // Neither gives back the memory of a wave by itself.
 		q.held, q.order = map[name]*held{}, nil
 	}

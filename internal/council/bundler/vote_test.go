@@ -38,13 +38,9 @@ func TestOnlyWhoeverProposesAMoveVerifiesIt(t *testing.T) {
 		if left := d.Unchecked(list); len(left) != 1 || left[0].From != keyOf("client", 2) || batches.Load() != 0 {
 			t.Errorf("it has verified %d batches, and would verify %d moves more", batches.Load(), len(left))
 		}
-		d.Prepare(true)
-		synctest.Wait()
-		d.submit(2, d.move(2, 0))
-		time.Sleep(2 * linger)
-		ahead := batches.Load()
-		if _, proposed := d.proposal(); len(proposed) != 3 || ahead == 0 || batches.Load() != ahead {
-			t.Errorf("it proposes %d, having verified %d batches of %d beforehand", len(proposed), ahead, batches.Load())
+		d.proposal()
+		if _, proposed := d.proposal(); len(proposed) != 2 || batches.Load() != 1 {
+			t.Errorf("it proposes %d, after %d batches", len(proposed), batches.Load())
 		}
 	})
 }

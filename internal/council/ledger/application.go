@@ -110,7 +110,6 @@ func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 	e.weight += e.lastSize
 
 	e.expectTurn(before.NextValidators, r.Height+1, 0)
-	e.cfg.Bundler.Prepare(e.proposesAfter(before.NextValidators))
 	e.config.Consensus.TimeoutCommit = e.rest()
 	return response, nil
 }

@@ -24,7 +24,6 @@ type tray struct {
 
 func (t *tray) Waiting() int { return len(slices.Concat(t.fitting(maxBlock)...)) }
 
-func (t *tray) Prepare(bool)                  {}
 func (t *tray) Await([][]byte, time.Duration) {}
 
 func (t *tray) Propose(room int) [][]byte {

@@ -111,15 +111,12 @@ type Bundler interface {
 	Waiting() int
 	// Propose returns some that pass Verify and fit in so many bytes of a block. It keeps them until they are applied.
 	Propose(room int) [][]byte
-	// Prepare is told after each block whether this member is likely to propose the one after next.
-	Prepare(soon bool)
 	// Await is called before the entries of a proposed block are verified. It may wait so long for those that are still on their way to it.
 	Await(entries [][]byte, patience time.Duration)
 }
 
 type noBundler struct{}
 
-func (noBundler) Prepare(bool)                  {}
 func (noBundler) Await([][]byte, time.Duration) {}
 func (noBundler) Waiting() int                  { return 0 }
 func (noBundler) Propose(int) [][]byte          { return nil }

@@ -78,16 +78,6 @@ func (e *engine) skips(proposer Key, round int32) bool {
 	return s == nil || !s.Ready
 }
 
-// proposesAfter reports whether this member has the first turn that will not be skipped, in the block after the one that some members decide.
-func (e *engine) proposesAfter(members *types.ValidatorSet) bool {
-	for round := range int32(witnesses(members.Size())) {
-		if proposer := proposerOf(members.CopyIncrementProposerPriority(round + 1)); !e.skips(proposer, round) {
-			return proposer == e.self && !e.isSpared(e.self)
-		}
-	}
-	return false
-}
-
 // hasVoted reports whether a member has been seen to vote at CometBFT's height.
 func (e *engine) hasVoted(member Key) bool {
 	now := e.signer.state
