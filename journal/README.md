@@ -387,6 +387,7 @@ Read these first.
 - [2872](2872-a-wave-at-the-doors.md) A wave at the lifelines' and gateways' doors, and why our HTTP/2 server stays.
 - [3281](3281-what-is-left-of-a-phones-cost.md) What is left of a phone's cost, and a gateway's and a lifeline's on quiet cores.
 - [5121](5121-what-the-fixes-cost-in-a-wave.md) What revision 5's fixes cost in a wave, and a fault that only the timing found.
+- [5200](5200-the-councils-fifth-member.md) The council's fifth member: only a move's proposer verifies it, starved members lose their turns, and what gained nothing.
 - [5140](5140-choosing-hosts.md) The rule by which the whole country's hosts are chosen, and what its rehearsals showed.
 - [5142](5142-a-second-reading-of-the-tests.md) A second reading of the tests that changed in revision 5: thirteen were looser.
 - [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
