@@ -5,7 +5,7 @@ Three designs that were built showed no gain, and one let hostile members stall 
 
 **Problem.** In [3341](3341-the-country-again.md) a move took 7 s. Five of seven must vote and answer, so a starved member was needed for both.
 
-**Roofline.** A move needs about 30 µs of a member that only opens, applies and answers it. At 0.16 of a core, 10,000 take 1.9 s, and they come over 2 s.
+**Roofline.** By our estimate, a move needs about 30 µs of a member that only opens, applies and answers it. At 0.16 of a core, 10,000 take 1.9 s, and they come over 2 s.
 
 ## What was kept
 
@@ -53,7 +53,7 @@ Each figure is one run: the move's p50; p99 at a typical generator. **The hosts 
 | before | 1.7; 2.2 | over 7, with many unanswered, twice; void | |
 | b9097fcb | | 6.0; 6.6; void | |
 | e92a6e6e: proposers verify only in their turn | | 5.5; 6.2 | |
-| 6d17a09c: and ahead | 1.5; 2.0, and 1.0; 1.3 | over 6, with some unanswered, twice; void | 3.0; 3.6 |
+| 6d17a09c: and ahead | 1.5; 2.0, and 1.0; 1.3 | over 6, with many unanswered, twice; void | 3.0; 3.6 |
 | that, with the witnesses' blocks cut off, as a probe | 1.1; 1.5 | | |
 | 856f899f: brief answers (**lost**) | 1.5; 2.2 | | |
 | ec05aa5e: and blocks without signatures (**lost**) | 1.2; 1.7 | | 2.8; 3.8 |
@@ -74,4 +74,4 @@ Each figure is one run: the move's p50; p99 at a typical generator. **The hosts 
 3. **Bytes.** A member sends about 4 kB for a move, by computation: 2.2 kB to 17 keepers, and 1.6 kB as the answer. Every member sends the same blocks to witnesses of its own. Without that, a move was about 0.4 s quicker in one run.
 4. **Distance.** At 40 ms a block of 4 MB took 0.4 to 0.7 s to arrive, and a move twice as long or more. We suspect TCP's slow start, and did not trace it.
 
-Two hostile members can still hold one height in seven for about 6.5 s, by having one honest member lock on a block. The same attack held it for 6.9 s before these changes.
+Two hostile members can still hold one height in seven for about 6.5 s, by having one honest member lock on a block. That is [5201](bugs/5201-hostile-members-and-skipped-turns.md), and is older than these changes.

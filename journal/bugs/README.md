@@ -796,3 +796,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4702](4702-a-full-disk-pruned-the-only-copy.md) A full disk pruned a lone server's only copy of its log; and a hung one outlasted its link (4703).
 - [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent (partly open); so does a lifeline its bytes (4405, open).
 - [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.
+- [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
