@@ -787,6 +787,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5241](5241-a-fault-during-the-first-good-dial.md) After a wrong clock, a fault got a round trip too little to pass.
 - [4361](4361-a-slow-portal-says-so.md) Portals that stayed slow gave up sound relays.
 - [4364](4364-members-ask-each-other-about-stun.md) Members that had lost their disks denied an outage of STUN.
+- [5401](5401-two-costs-of-ruling-a-look-out.md) An app without UDP got no home, and what a censor gains on a rare look.
 - [5400](5400-short-visits-kept-a-look-ruled-out.md) People whose visits were short and far apart never stopped ruling a look out.
 - [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
@@ -797,3 +798,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent (partly open); so does a lifeline its bytes (4405, open).
 - [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.
 - [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
+- [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
