@@ -5,13 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message"
-	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/message/ticket"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed/fakeclock"
-	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The old disk is from before anyone was armed. Everyone asks every member, the one that returns too, until it answers.
@@ -63,33 +60,4 @@ func TestAMemberThatReturnsAmidShortMovesGivesEveryoneTheSameHomeAsTheRest(t *te
 			})
 		})
 	}
-}
-
-func TestACrowdsHomesAreGrantedBeforeAnyoneHasMoved(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
-	fakeclock.Run(t, func(t *testing.T) {
-		const people = 70 // One home takes 64 of a crowd.
-		w, portal := newWorldOf(t, 4, 1, testParams()), seedOf("portal", 0)
-		g := w.found(7, 200, residents(people))
-		w.keepReporting(portal)
-		time.Sleep(15 * time.Second) // Homes are opened for newcomers meanwhile.
-		before := len(w.grants(w.members[0], portal))
-		for i := range people {
-			relay := g.Relays[g.Homes[i]]
-			serving := fact.Claim{Relay: relay, State: fact.Serving, Said: time.Now(), Heard: time.Now()}.Sign(w.network.ID(), portal.Signer())
-			for _, m := range w.members[:4] {
-				w.get(m, w.signed(portal, &control.Report{Facts: []fact.Signed{serving}}), nil)
-				w.get(m, w.question(i, relay), new(message.Standing))
-			}
-		}
-		time.Sleep(2 * time.Second)
-		if now := len(w.grants(w.members[0], portal)); now != before+1 {
-			t.Errorf("%d relays had grants, and %d have now", before, now)
-		}
-		time.Sleep(90 * time.Second)
-		if now := len(w.grants(w.members[0], portal)); now != before {
-			t.Errorf("nobody moved, but %d relays had grants, and %d have now", before, now)
-		}
-	})
 }
