@@ -64,3 +64,5 @@ These hosts were faster and far more disturbed: the probe found a tenth or more 
 
 4. Is all of `surge` now valid, and does it meet its targets? Nothing smaller fills the council, or has so many chances of a bad host.
    We expect it to be valid by about even odds, with no wrong payment, 95% with traffic in 8 s, and 80% with a relay in 15. Starved hosts of phones should be most of the miss, and second rounds the rest.
+
+[5144](5144-the-country-on-revision-5.md) has the run. It was void, by a host that no probe could have found. The 10 ms were not enough there, and have been replaced.
