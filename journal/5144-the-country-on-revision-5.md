@@ -3,7 +3,7 @@
 **Result: `surge` is void again, and not clean. Traffic met its target, and the relay missed.** At 80129769, 99.95% had traffic within 8 s, and 90.0% a relay within 15. [3341](3341-the-country-again.md) had 84.2% and 51.3%.
 One host lost its links 132 s after the wave, and never got them back, which voids the run. No link failed before that. **Four people paid to leave a sound relay,** where 99 had. P5 held, where it had been broken 397 times.
 
-The question, and the rule for hosts, are in [5140](5140-choosing-hosts.md). There was one start, on 256 hosts, for 530 core-hours, and it passed its roll call. The ten spares had worths of 2.2 to 3.3, against a median of 6.1, and had lost 30 to 50% in the probe. No host was left out afterwards.
+The question, and the rule for hosts, are in [5140](5140-choosing-hosts.md). There was one start, on 256 hosts, for 530 core-hours, and it passed its roll call. The ten spares had worths of 2.2 to 3.3, against a median of 6.0, and had lost 30 to 50% in the probe. No host was left out afterwards.
 
     FIRSTS=3 DROP=10 country.sh host BIN DIR HOSTS INDEX --profile 15s
 
@@ -67,11 +67,11 @@ Speed work stops here.
 **Host 121** began to lose a third of its time at about 170 s. A portal's restart at 180 s then added work to every host. This one filled, lost its links at 192 s, and stayed 92 to 98% busy until the end, with its phones using twice what they had before.
 So its overload did not end by itself. In 3341 host 130 failed at the same moment of the scenario. We have not told our retries' share of that from the tunnel's and the host's.
 
-From then on portals gave up about 175 relays that had said they were starved, by inference host 121's. The checker excuses that, since its links had failed. About 25 had been silent for only 6 to 22 s. Nine sound relays ended the run retired, and 909 downloads broke, which was not traced.
+From then on portals gave up about 175 relays that had said they were starved, by inference host 121's. The checker excuses that, since its links had failed. About 25 had their verdicts well before the 45 s that a starved relay is given, most after a silence of 6 to 12 s. Nine sound relays ended the run retired, and 909 downloads broke, which was not traced.
 
 167 people on other hosts waited over a minute, and all had the lifeline. Nearly all were told that the network could not yet tell why their relay did not answer. At least 65 had homes whose first relay ran on host 121, and the rest were not traced. That, and the overload, are bug 5145.
 
-**The run held its hosts for 140 s after its end,** until those people's patience ran out. That was 80 of its core-hours.
+**The run held its hosts for 130 s after its end,** until the last people's patience ran out. That was about 75 of its core-hours.
 
 ## The table
 
