@@ -27,6 +27,22 @@ None was run alone at full size. These are their own entries' figures.
 | Prepared homes, and the lifeline's steering, are deleted | The first had gained 0.1 s at most. The second was not run again | |
 | [The layout, and the choice of hosts](5140-choosing-hosts.md) | Gateways and lifelines waited for a processor 23 and 28% of the time, against 58 and 54% | the two whole runs |
 
+## `wave`, after all of it
+
+**It is no quicker than before the speed work, and 2 s slower than 259a0610 at p99.** These are all six runs, in turn on 32 quiet cores, by [2750](2750-the-wait-after-the-redesign.md#method)'s method. Each was valid, with no violation and no mistaken move. Waits are p50; p99, in seconds.
+
+| seed | commit | online: a relay | any path | the crowd: a relay | any path | relays known | held up, s |
+|---|---|---|---|---|---|---|---|
+| 51451 | 259a0610 | 8.5; 9.3 | 2.3; 3.9 | 1.3; 6.9 | 1.3; 2.7 | 14.3% | 42 |
+| | 80a0138d | 8.9; **11.0** | 2.3; 4.1 | 1.3; 7.9 | 1.3; 3.1 | 14.5% | 11 |
+| 51452 | 259a0610 | 7.8; 8.3 | 2.0; 3.3 | 1.3; 7.0 | 1.3; 2.5 | 14.5% | 3 |
+| | 80a0138d | 8.4; **10.5** | 2.2; 3.9 | 1.3; 8.3 | 1.3; 2.9 | 14.5% | 12 |
+| 51453 | 259a0610 | 8.0; 8.6 | 2.1; 3.4 | 1.3; 6.9 | 1.3; 2.6 | 14.3% | 4 |
+| | 80a0138d | 8.2; **10.2** | 2.2; 3.6 | 1.3; 7.6 | 1.3; 2.6 | 14.3% | 3 |
+
+With starved time counted on UDP, p99 had been 9.0 to 9.6 s on other seeds. So the fix of 5143 probably costs over a second here, where nine movers in ten are starved at some time; it was not timed alone. Traffic by any path was 0.2 to 0.6 s later in each pair, which was not traced.
+`blind-wave` had a p99 of 15.7 s in its one clean pair, before that fix, against a target of 14.
+
 ## Who missed the 15 s
 
 | | people | share of all 119,315 |
