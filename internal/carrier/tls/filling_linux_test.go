@@ -2,6 +2,8 @@ package tls
 
 import (
 	"net"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,25 +18,39 @@ func TestAScannerWhoFillsTheBoundsFaresAsAtTheRealProgram(t *testing.T) {
 	r := startRelay(t, hosttest.Loopback()+":18443")
 	original := startOriginal(t, r)
 	for _, name := range []string{"", "a.test"} {
-		compareFillings(t, r, original, name)
+		compareFillings(t, r, original, name, cheap)
 	}
 }
 
 func TestAWatcherWhoFillsTheBoundsFaresAsAtTheRealProgram(t *testing.T) {
 	tier.Timed(t)
-	knownbug.Open(t, 440, "hung up")
 	r := startRelay(t, hosttest.Loopback()+":18443")
-	compareFillings(t, r, startOriginal(t, r), r.name)
+	compareFillings(t, r, startOriginal(t, r), r.name, cheap)
 }
 
-func compareFillings(t *testing.T, r *relay, original, name string) {
-	for probe, p := range map[string]struct {
-		conns int
-		sitetest.Filling
-	}{
-		"many pages":         {24, sitetest.Filling{Pages: 250, Request: sitetest.Request()}},
-		"announced trailers": {1, sitetest.Trailers},
-	} {
+func TestSoDoesOneWhoMakesBothHoldAHundredMegabytes(t *testing.T) {
+	tier.Timed(t)
+	knownbug.Open(t, 440, "hung up")
+	r := startRelay(t, hosttest.Loopback()+":18443")
+	compareFillings(t, r, startOriginal(t, r), r.name, fillings{
+		"refusals that cannot be sent": {40, sitetest.Filling{Pages: 250, Request: sitetest.Request("upgrade", "a"), Stalled: true}},
+	})
+}
+
+type fillings map[string]struct {
+	conns int
+	sitetest.Filling
+}
+
+var cheap = fillings{
+	"many pages":         {24, sitetest.Filling{Pages: 250, Request: sitetest.Request()}},
+	"announced trailers": {1, sitetest.Trailers},
+	"many handshakes":    {600, sitetest.Filling{Pages: 1, Request: sitetest.Request()}},
+	"unpacked cookies":   {2, sitetest.Filling{Pages: 100, Request: sitetest.Request(append(slices.Repeat([]string{"cookie", strings.Repeat("a", 500)}, 200), "upgrade", "a")...), Stalled: true}},
+}
+
+func compareFillings(t *testing.T, r *relay, original, name string, probes fillings) {
+	for probe, p := range probes {
 		fill := func(addr string) (outcomes []sitetest.Outline) {
 			var open []func() sitetest.Outline
 			for range p.conns {

@@ -33,8 +33,9 @@ type listener struct {
 	plain   *stream.Server
 	budgets budgets
 	page    http.Handler
-	// These have an entry for each hello that is being answered: a client's, or one that lacks the name.
-	processors, forScanners chan struct{}
+	// These have an entry for each hello that is being answered: a client's, or a stranger's.
+	// Strangers have one processor, so they fare as at a Caddy that has no more.
+	processors, forStrangers chan struct{}
 }
 
 // Listen serves the site that follows from the key's secret.
@@ -49,16 +50,16 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	secret := cfg.Key.Secret
 	addr, _ := netip.ParseAddrPort(socket.Addr().String())
 	l := &listener{
-		Listener:    carrier.NewListener(socket.Addr(), cfg.Key, socket.Close),
-		cfg:         cfg,
-		name:        site.NameOf(secret),
-		hints:       hintsFor(secret, inHello),
-		filter:      cfg.NewReplayFilter(),
-		knocks:      knocksFor(secret),
-		plain:       stream.NewServer(cfg),
-		budgets:     newBudgets(secret),
-		processors:  make(chan struct{}, runtime.GOMAXPROCS(0)),
-		forScanners: make(chan struct{}, 1),
+		Listener:     carrier.NewListener(socket.Addr(), cfg.Key, socket.Close),
+		cfg:          cfg,
+		name:         site.NameOf(secret),
+		hints:        hintsFor(secret, inHello),
+		filter:       cfg.NewReplayFilter(),
+		knocks:       knocksFor(secret),
+		plain:        stream.NewServer(cfg),
+		budgets:      newBudgets(secret),
+		processors:   make(chan struct{}, runtime.GOMAXPROCS(0)),
+		forStrangers: make(chan struct{}, 1),
 	}
 	cover := site.New(l.name, secret, addr.Port())
 	l.page, cover.Handler = cover.Handler, l
@@ -74,8 +75,10 @@ func (l *listener) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v := site.ConnOf(r).(*visitor)
 	t, binding, ok := l.authenticate(r)
 	if !ok {
-		r.Header = nil // HTTP/2 joins cookies, so a kilobyte sent can be a megabyte here.
-		v.holdRequest(r)
+		if r.ProtoMajor == 1 {
+			r.Header = nil
+			v.holdRequest(r)
+		}
 		l.page.ServeHTTP(w, r)
 		return
 	}

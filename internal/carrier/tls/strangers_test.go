@@ -42,9 +42,7 @@ func TestOnlyNewHellosOfClientsAreAnsweredOnceStrangersHaveHadTheirBytes(t *test
 
 func TestAClientDoesNotWaitBehindStrangersHandshakes(t *testing.T) {
 	r := startRelay(t, "127.0.0.1:0")
-	for range 100_000 { // hours of them
-		r.budgets.handshakes.Charge(nil, quota.MaxPiece)
-	}
+	r.forStrangers <- struct{}{} // One of theirs never ends.
 	replay := r.connect()
 	defer replay.Close()
 	replay.Write(r.visit(t)[0])
@@ -59,7 +57,6 @@ func TestAClientDoesNotWaitBehindStrangersHandshakes(t *testing.T) {
 func TestAScannerIsAnsweredWhateverIsLeftOfTheBudgets(t *testing.T) {
 	r := startRelay(t, "127.0.0.1:0")
 	for range 100_000 {
-		r.budgets.handshakes.Charge(nil, quota.MaxPiece)
 		r.budgets.sent.Charge(nil, quota.MaxPiece)
 	}
 	for _, name := range []string{"", "a.test"} {
@@ -150,6 +147,9 @@ func TestStrangersHoldBoundedMemory(t *testing.T) {
 		"answers that are not read":   {"h2", 100, unread(250, sitetest.Request())},
 		"many fields in each stream":  {"h2", 1, unread(100, sitetest.Request(fields...))},
 		"trailers that are announced": {"h2", 1, unread(100, sitetest.Request("trailer", strings.Join(fields, ",")))},
+		"cookies in refused requests": {"h2", 2, unread(250, sitetest.Request(append(slices.Repeat([]string{"cookie", strings.Repeat("a", 4000)}, 250), "upgrade", "a")...))},
+		"too many cookies":            {"h2", 30, unread(250, sitetest.Request(slices.Repeat([]string{"cookie", strings.Repeat("a", 4000)}, 270)...))},
+		"refusals that are not read":  {"h2", 100, unread(250, sitetest.Request("upgrade", "a"))},
 		"one cookie, many times":      {"h2", 2, unread(150, sitetest.Request(slices.Repeat([]string{"cookie", strings.Repeat("a", 1000)}, 900)...))},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -24,10 +24,8 @@ const (
 	freeBytes     = 4 << 10 // of what it sends: enough for a hello, so a client is known before it needs room
 	handshakeCost = 48 << 10
 
-	// HTTP/2 keeps so many requests open. Their names may be so long at no further cost.
-	maxStreams, streamCost, freeNames = 250, 24 << 10, 4 << 10
-	// It also keeps a request's trailer, if that was announced, and each name that was.
-	trailerCost, trailerNameCost = 5 << 20, 128
+	freeNames       = 4 << 10 // a request's method, host and path may be so long at no further cost
+	trailerNameCost = 128     // for each that it announces
 )
 
 // A tariff is what each byte of a request's head may become, and the most that all can.
@@ -44,12 +42,9 @@ var errNoRoom = errors.New("strangers have had their share")
 // budgets bound what all who lack the secret can cost a volunteer. Whoever fills one can tell a relay from
 // Caddy, so a scanner, who lacks the name too, is charged only for a hello of unusual size. It gets one short answer.
 type budgets struct {
-	memory     *quota.Pool
-	handshakes *quota.Rate // each is a turn of handshakeTurn
-	sent       *quota.Rate // bytes
+	memory *quota.Pool
+	sent   *quota.Rate // bytes
 }
-
-const handshakeTurn = 1 << 10
 
 // newBudgets returns from one to one and a half times each bound. A scanner can find
 // them by filling them, so they differ between relays.
@@ -57,9 +52,8 @@ func newBudgets(secret carrier.Secret) budgets {
 	r := secret.Shape().Rand("the budgets for strangers")
 	about := func(n int64) int64 { return n + r.Int64N(n/2) }
 	return budgets{
-		memory:     quota.NewPool(about(64 << 20)),
-		handshakes: quota.NewRateWithBurst(about(100*handshakeTurn), about(200*handshakeTurn)),
-		sent:       quota.NewRateWithBurst(about(2<<10), about(64<<20)),
+		memory: quota.NewPool(about(64 << 20)),
+		sent:   quota.NewRateWithBurst(about(2<<10), about(64<<20)),
 	}
 }
 
@@ -85,9 +79,9 @@ type visitor struct {
 	ahead chan byteAhead         // see watchForHangUp
 	yield atomic.Pointer[func()] // set once it has a processor
 
-	mu                sync.Mutex
-	tariff            tariff
-	forBytes, streams int // what it has been charged for
+	mu                   sync.Mutex
+	tariff               tariff
+	forBytes, forStreams int // what it has been charged for
 }
 
 // visitors is the socket, as the site sees it.
@@ -136,21 +130,25 @@ func (v *visitor) holdBytes(n int) {
 	v.hold(cost)
 }
 
-// holdRequest counts a stranger's request, whose fields have been dropped.
+// holdRequest counts a stranger's request by HTTP/1, whose fields have been dropped. It is all that is left of what came before.
 func (v *visitor) holdRequest(r *http.Request) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	cost := 3 * max(0, len(r.Method)+len(r.Host)+len(r.RequestURI)-freeNames)
-	if r.Trailer != nil {
-		cost += trailerCost + len(r.Trailer)*trailerNameCost
+	v.memory.Shrink(int64(v.forBytes))
+	v.forBytes = 3*max(0, len(r.Method)+len(r.Host)+len(r.RequestURI)-freeNames) + len(r.Trailer)*trailerNameCost
+	v.hold(v.forBytes)
+}
+
+// HoldStreams implements [site.Holder].
+func (v *visitor) HoldStreams(bytes int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if more := bytes - v.forStreams; more > 0 {
+		v.hold(more)
+	} else {
+		v.memory.Shrink(int64(-more))
 	}
-	if r.ProtoMajor == 1 { // It is all that is left of what came before.
-		v.memory.Shrink(int64(v.forBytes))
-		v.forBytes = cost
-	} else if v.streams++; v.streams <= maxStreams {
-		cost += streamCost
-	}
-	v.hold(cost)
+	v.forStreams = bytes
 }
 
 // hold counts memory against a visitor, and drops it if there is none.
@@ -164,7 +162,7 @@ func (v *visitor) hold(bytes int) {
 // awaitTurn returns when a hello may be answered.
 func (v *visitor) awaitTurn(hello *tls.ClientHelloInfo) error {
 	if !strings.EqualFold(hello.ServerName, v.l.name) {
-		v.awaitProcessor(v.l.forScanners) // as at a Caddy with one processor
+		v.awaitProcessor(v.l.forStrangers)
 		return v.pending.Err()
 	}
 	v.named.Store(true)
@@ -184,9 +182,7 @@ func (v *visitor) awaitTurn(hello *tls.ClientHelloInfo) error {
 		return v.pending.Err()
 	}
 	v.hold(handshakeCost)
-	if err := v.l.budgets.handshakes.Wait(v.pending, v.owner, handshakeTurn); err != nil {
-		return err
-	}
+	v.awaitProcessor(v.l.forStrangers)
 	return v.pending.Err()
 }
 

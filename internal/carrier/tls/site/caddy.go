@@ -49,7 +49,8 @@ func (s *Site) dressAsCaddy(secret carrier.Secret, name string) {
 	h2 := new(http2.Server)
 	s.server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		"h2": func(server *http.Server, conn *tls.Conn, _ http.Handler) {
-			frames := &wholeFrames{Conn: conn, idle: server.IdleTimeout}
+			holder, _ := conn.NetConn().(Holder)
+			frames := newSmallRequests(&wholeFrames{Conn: conn, idle: server.IdleTimeout}, &openStreams{holder: holder, sizes: map[uint32]int{}})
 			h2.ServeConn(frames, &http2.ServeConnOpts{Context: server.ConnContext(context.Background(), conn), BaseConfig: server})
 		},
 	}

@@ -15,10 +15,11 @@ import (
 type Filling struct {
 	Pages   uint32
 	Request []byte
+	Stalled bool // it lets the server send no body
 }
 
-// Trailers is the cheapest. It has 708 bytes.
-var Trailers = Filling{25, Request("trailer", "a")}
+// Trailers has 708 bytes.
+var Trailers = Filling{Pages: 25, Request: Request("trailer", "a")}
 
 // Request returns one for a page, by HTTP/2, with more fields as names and values.
 func Request(more ...string) []byte {
@@ -42,7 +43,11 @@ func (f Filling) Begin(raw net.Conn, name string) (outcome func() Outline) {
 	}
 	requests := bytes.NewBufferString(http2.ClientPreface)
 	out := http2.NewFramer(requests, nil)
-	out.WriteSettings()
+	if f.Stalled {
+		out.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	} else {
+		out.WriteSettings()
+	}
 	for i := range f.Pages {
 		out.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: f.Request, EndStream: true, EndHeaders: true})
 	}
