@@ -42,7 +42,7 @@ func TestANetworkFoundedFromTheExampleInventoryLetsPeopleIn(t *testing.T) {
 	c := newCountry(t)
 	text := strings.NewReplacer(`"192.0.2.2"`, `"203.0.113.2"`, `"192.0.2.2`, `"203.0.113.4`, `"192.0.2.`, `"203.0.113.`, `"10.`, `"11.10`, "198.51.100.1", "192.0.2.1",
 		"shop.example", "shop.abroad", "news.example", "news.abroad", "blog.example", "blog.abroad", "wiki.example", "blog.abroad",
-		"stun.example.com", "203.0.113.61", "stun.example.net", "203.0.113.62", "stun.example.org", "203.0.113.63",
+		"stun.example.com", "203.0.113.61", "stun.example.net", "203.0.113.62", "stun.example.org", "203.0.113.63", "stun.one.example", "203.0.113.64", "stun.two.example", "203.0.113.65",
 		"maps.example", "news.abroad", "mail.example", "shop.abroad", "docs.example", "blog.abroad",
 	).Replace(string(read(t, "../deploy/inventory.toml"))) + "[settings]\npuzzle-kib = 64\nclient-effort = 8\nnode-effort = 8\n"
 	inventory := c.write("inventory.toml", text)

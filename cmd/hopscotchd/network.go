@@ -60,7 +60,7 @@ one gateway and one portal. It holds no secret. Each party should read it with
 // stunFlag has no default, since those servers see users' addresses, and so are the operators' to choose. Without any,
 // volunteers behind NAT cannot help (journal 1050).
 func stunFlag(fs *cli.Flags, descriptors *[]founding.Descriptor) {
-	listFlag(fs, descriptors, "stun", "list the public STUN server at `HOST:PORT`; relays behind NAT need two or more", func(server string) (founding.Descriptor, error) {
+	listFlag(fs, descriptors, "stun", "list the public STUN server at `HOST:PORT`; relays behind NAT need three, and five to spare two", func(server string) (founding.Descriptor, error) {
 		_, _, err := net.SplitHostPort(server)
 		return founding.Descriptor{STUN: server}, err
 	})

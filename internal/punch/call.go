@@ -4,7 +4,7 @@
 // docs/nat.md is the specification.
 //
 // Gateways and portals are trusted with nothing: they cannot read a call, replay it, or forge its
-// receipt. Most of the STUN servers that answer are believed, if they are two or more.
+// receipt. Most of the STUN servers that answer are believed, if they are three or more.
 package punch
 
 import (

@@ -102,7 +102,7 @@ func TestARelaySendsNothingIntoItsOwnNetworks(t *testing.T) {
 	}
 }
 
-func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
+func TestOnlyAQuorumOfSTUNServersThatAgreeIsBelieved(t *testing.T) {
 	type lie = func(netip.AddrPort) netip.AddrPort
 	own := netip.MustParseAddr("10.9.0.1")
 	honest := func(a netip.AddrPort) netip.AddrPort { return a }
@@ -114,16 +114,22 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 	for name, c := range map[string]struct {
 		servers           []lie // nil is down
 		oneMachine        bool
+		known             netip.Addr
 		located, isSteady bool
 		silent            bool
 	}{
 		"honest":                    {servers: []lie{honest, honest}, located: true, isSteady: true},
-		"one of three is down":      {servers: []lie{nil, honest, honest}, located: true, isSteady: true},
-		"one of three lies":         {servers: []lie{elsewhere, honest, honest}, located: true, isSteady: true},
+		"one of three is down":      {servers: []lie{nil, honest, honest}},
+		"so, at a known address":    {servers: []lie{nil, honest, honest}, known: own, located: true, isSteady: true},
+		"one of four is down":       {servers: []lie{nil, honest, honest, honest}, located: true, isSteady: true},
+		"one of four lies":          {servers: []lie{elsewhere, honest, honest, honest}, located: true, isSteady: true},
+		"two of three lie":          {servers: []lie{elsewhere, elsewhere, late}, known: own},
+		"only two liars are up":     {servers: []lie{elsewhere, elsewhere, nil, nil, nil}, known: own},
+		"one knows the address":     {servers: []lie{honest, nil, nil}, known: own},
 		"one lies about a port":     {servers: []lie{port(1), honest, honest}, located: true, isSteady: true},
 		"two of five lie":           {servers: []lie{elsewhere, elsewhere, late, late, late}, located: true, isSteady: true},
 		"two of four lie":           {servers: []lie{elsewhere, elsewhere, late, late}},
-		"three of five are down":    {servers: []lie{nil, nil, nil, honest, honest}, located: true, isSteady: true},
+		"two of five are down":      {servers: []lie{nil, nil, honest, honest, honest}, located: true, isSteady: true},
 		"random ports":              {servers: []lie{port(1), port(2), port(3)}, located: true},
 		"all are down":              {servers: []lie{nil, nil, nil}, silent: true},
 		"one of two lies":           {servers: []lie{elsewhere, honest}},
@@ -148,7 +154,7 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 			socket, _ := network.Machine(own).Host().OpenUDP()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			m, err := Locate(ctx, socket, listed, nil, own)
+			m, err := Locate(ctx, socket, listed, nil, own, c.known)
 			if (err == nil) != c.located || m.Steady != c.isSteady || errors.Is(err, ErrSilence) != c.silent || c.located && m.Addr.Addr() != own {
 				t.Errorf("%s: %+v, %v", name, m, err)
 			}

@@ -1,6 +1,7 @@
 package punch
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -14,16 +15,17 @@ import (
 )
 
 func TestTwoLyingSTUNServersLearnNoRelay(t *testing.T) {
-	knownbug.Open(t, 1414, "the relay sent to the liars")
 	synctest.Test(t, func(t *testing.T) {
-		network, listed := memnet.New(time.Millisecond), []string{"10.1.0.1:3478", "10.2.0.1:3478"}
-		for _, addr := range listed {
+		network, listed := memnet.New(time.Millisecond), []string{"10.1.0.1:3478", "10.2.0.1:3478", "10.3.0.1:3478"}
+		for _, addr := range listed[:2] { // The third is down.
 			socket, _ := network.Machine(netip.MustParseAddrPort(addr).Addr()).Host().ListenUDPFunc(addr)
 			defer socket.Close()
 			go punchtest.ServeSTUN(socket, func(netip.AddrPort) netip.AddrPort { return caller })
 		}
 		socket, _ := network.Host("10.9.0.1").OpenUDP()
-		m, _ := Locate(t.Context(), socket, listed, nil, caller.Addr())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		m, _ := Locate(ctx, socket, listed, nil, caller.Addr(), netip.Addr{})
 		d := newTestDoor()
 		if d.Open(t.Context(), &d.callFrom(m.Addr).Sealed, netip.Addr{}, 1); slices.Contains(d.to, caller.String()) {
 			t.Error("the relay sent to the liars")

@@ -19,7 +19,7 @@ import (
 // firstRepeat is the wait before a STUN request is sent again. It doubles each time.
 const firstRepeat = 250 * time.Millisecond
 
-// dissentWait is how long the others have to contradict two that agree, since liars may be the nearest. It covers one repeat.
+// dissentWait is how long the others have to contradict enough that agree, since liars may be the nearest. It covers one repeat.
 const dissentWait = 2 * firstRepeat
 
 // bindingRequest begins one that has no attributes, like a browser's. The library's own would name its maker.
@@ -31,10 +31,13 @@ var ErrNoSTUN = errors.New("too few STUN servers answer")
 // ErrSilence is the case that no one server can bring about.
 var ErrSilence = fmt.Errorf("%w: several were asked, and none did", ErrNoSTUN)
 
+// ErrUnconfirmed is the case that two agree, and a third is needed. So the line does pass UDP.
+var ErrUnconfirmed = fmt.Errorf("%w: only two do", ErrNoSTUN)
+
 // A Mapping is how a socket looks from outside.
 type Mapping struct {
 	Addr netip.AddrPort
-	// Steady says that two servers saw the same port. Otherwise three saw different ones, and a relay will probably see yet another.
+	// Steady says that two servers saw the same port. Otherwise each saw a different one, and a relay will probably see yet another.
 	Steady bool
 }
 
@@ -42,9 +45,12 @@ type Mapping struct {
 type Resolver func(ctx context.Context, network, name string) ([]netip.Addr, error)
 
 // Locate asks STUN servers for a socket's mapping, in the family of the address like. It returns once
-// the rest could not change the result, or have had their time, or ctx ends. A server that is believed could name its own
-// address, have the relay send to it, and so learn the relay. So it takes two, and most of those that answer.
-func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolve Resolver, like netip.Addr) (Mapping, error) {
+// the rest could not change the result, or have had their time, or ctx ends.
+//
+// Servers that are believed could name their own address, have the relay send to it, and so learn the relay. So it takes
+// a [Quorum], and most of those that answer. Two will do for the address known, which an earlier result gave, or is zero.
+func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolve Resolver, like, known netip.Addr) (Mapping, error) {
+	quorum := Quorum(servers, like)
 	var asked sync.Map    // each server's netip.Addr, by transaction
 	var sent atomic.Int32 // how many of them the first request left for
 	var tasks sync.WaitGroup
@@ -81,30 +87,33 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 		if err != nil {
 			continue
 		}
-		server, known := asked.LoadAndDelete(transaction)
-		if !known {
+		server, ours := asked.LoadAndDelete(transaction)
+		if !ours {
 			continue
 		}
 		answers++
 		seen[server.(netip.Addr)] = addr
-		if m := agreed(seen, len(servers)-answers); m.Steady {
+		if m := agreed(seen, len(servers)-answers, quorum, known); m.Steady {
 			return m, nil
-		} else if agreed(seen, 0).Steady {
+		} else if agreed(seen, 0, quorum, known).Steady {
 			defer time.AfterFunc(dissentWait, cancel).Stop()
 		}
 	}
-	best := agreed(seen, 0)
-	if len(seen) == 0 && sent.Load() >= 2 {
+	switch best := agreed(seen, 0, quorum, known); {
+	case best.Addr.IsValid():
+		return best, nil
+	case len(seen) == 0 && sent.Load() >= 2:
 		return best, ErrSilence
-	}
-	if !best.Addr.IsValid() {
+	case agreed(seen, 0, 2, known).Steady:
+		return best, ErrUnconfirmed
+	default:
 		return best, ErrNoSTUN
 	}
-	return best, nil
 }
 
 // agreed returns the mapping whose IP most servers saw, even if so many more were to name another, or zero.
-func agreed(seen map[netip.Addr]netip.AddrPort, more int) (m Mapping) {
+func agreed(seen map[netip.Addr]netip.AddrPort, more, quorum int, known netip.Addr) (m Mapping) {
+	mostAtAPort := 0
 	for _, addr := range seen {
 		sameIP, samePort := 0, 0
 		for _, other := range seen {
@@ -115,26 +124,37 @@ func agreed(seen map[netip.Addr]netip.AddrPort, more int) (m Mapping) {
 				samePort++
 			}
 		}
-		switch {
-		case 2*sameIP <= len(seen)+more:
-		case samePort >= 2:
-			return Mapping{addr, true}
-		case sameIP >= 3: // With one fewer, a liar would be enough to make a dial fail.
-			m.Addr = addr
+		believed := 2*sameIP > len(seen)+more && (sameIP >= quorum || addr.Addr() == known)
+		// If two ports were enough to show that they change, one liar could make a dial fail.
+		if believed && samePort > mostAtAPort && (samePort >= 2 || sameIP >= 3) {
+			m, mostAtAPort = Mapping{addr, samePort >= 2}, samePort
 		}
 	}
 	return m
 }
 
-// CanLocate reports whether two of the servers are in the family of like. A name counts for IPv4 alone, since many have no other address.
-func CanLocate(servers []string, like netip.Addr) bool {
-	alike := 0
+// Listed counts the servers in the family of like. A name counts for IPv4 alone, since many have no other address.
+func Listed(servers []string, like netip.Addr) (n int) {
 	for _, server := range servers {
 		if addr, _ := netip.ParseAddrPort(server); addr.Addr().Is6() == like.Is6() {
-			alike++
+			n++
 		}
 	}
-	return alike >= 2
+	return n
+}
+
+// Quorum returns how many must name an address: three, so that two liars learn nothing, unless the roster lists no more than two.
+func Quorum(servers []string, like netip.Addr) int { return min(max(Listed(servers, like), 2), 3) }
+
+// CanLocate reports whether enough of the servers are in the family of like.
+func CanLocate(servers []string, like netip.Addr) bool { return Listed(servers, like) >= 2 }
+
+// CheckList returns an error if two of the servers could learn relays.
+func CheckList(servers []string) error {
+	if Listed(servers, netip.IPv4Unspecified()) == 2 || Listed(servers, netip.IPv6Unspecified()) == 2 {
+		return errors.New("just two STUN servers are listed for IPv4, or for IPv6, so together they can learn relays behind NAT: list five")
+	}
+	return nil
 }
 
 func find(ctx context.Context, server string, resolve Resolver, like netip.Addr) (_ netip.AddrPort, ok bool) {

@@ -3,6 +3,7 @@ package punch
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,11 +41,12 @@ func (w *Witness) Hears(ctx context.Context) bool {
 	return answered.(bool)
 }
 
-// STUNWorks reports whether two STUN servers answer one request each, promptly. Unlike Locate, it can go through a proxy.
+// STUNWorks reports whether a [Quorum] of STUN servers answer one request each, promptly. Unlike Locate, it can go through a proxy.
 func STUNWorks(ctx context.Context, dialUDP func(context.Context, string) (net.Conn, error), servers []string) bool {
 	if dialUDP == nil {
 		return false
 	}
+	quorum := int32(max(Quorum(servers, netip.IPv4Unspecified()), Quorum(servers, netip.IPv6Unspecified())))
 	var answers atomic.Int32
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, stunWait)
@@ -59,11 +61,11 @@ func STUNWorks(ctx context.Context, dialUDP func(context.Context, string) (net.C
 			sent, buf := stun.NewTxID(), make([]byte, 1500)
 			conn.Write(append([]byte(bindingRequest), sent[:]...)) // A failure is a lost datagram.
 			n, _ := conn.Read(buf)
-			if got, _, err := stun.ParseResponse(buf[:n]); err == nil && got == sent && answers.Add(1) == 2 {
+			if got, _, err := stun.ParseResponse(buf[:n]); err == nil && got == sent && answers.Add(1) == quorum {
 				cancel()
 			}
 		})
 	}
 	tasks.Wait()
-	return answers.Load() >= 2
+	return answers.Load() >= quorum
 }

@@ -1,13 +1,24 @@
 # 1414: two lying STUN servers
 
-**Found** by an independent model's reading of the journal and the guides. Two STUN servers that lie together learn any relay behind NAT that a client dials.
+**Found** by an independent model's reading of the journal and the guides. Two STUN servers that lie together learn any relay behind NAT that a client dials: they name their own address, and the relay sends there.
 
-**Cause.** Two that agree are believed.
+**Cause.** Two that agree were believed.
 
-**Fix,** in part. The first two to agree won, so listing more servers gave liars more chances. Now most of those that answer must name the address, and the slower ones get half a second. Two liars among five learn nothing, and among four they can only fail the dial.
+**First fix,** in part. The first two to agree won, so listing more servers gave liars more chances. Most of those that answer had then to name the address, and the slower ones got half a second. That left two of three, and any two while the rest were silent.
 
-**Cost.** With four or more listed, a dial waits for most of them, or half a second more if half are down.
+**Fix.** It takes three, at different addresses. Members and portals count STUN as down once fewer answer them, so nobody pays for that. A client that has dialled from an IP on its present network needs only two to name it again, since liars gain nothing by that. Its survey needs three all the same: otherwise it would buy a relay that it could not dial after a restart, and pay again.
 
-**Open.** Liars that are most of those that answer, such as two of three. To the client they look like honest servers beside a liar. A gateway is no better witness, and sees a front's address. An opener with a small TTL would pass the relay's router and reach no liar, but each relay would have to find how many hops its provider's NAT takes, and a wrong count would make its users pay. That was not built. The case of a gateway with an identity was not tested.
+A stored roster that lists just two keeps the old rule, or its relays would serve nobody after the upgrade. Its members warn, and no new such list is accepted.
 
-**Tests.** `TestOnlyTwoSTUNServersThatAgreeAreBelieved`. `TestTwoLyingSTUNServersLearnNoRelay` is marked.
+| rejected | why |
+|---|---|
+| An opener with a small TTL, which reaches no liar at all | The relay must learn how deep its NAT is, and only its portal could tell it. But beacons have already opened to the portal any NAT that filters by address alone. It would vouch for a relay that clients cannot reach, and they would pay |
+| The gateway as a third witness | It sees the address of TCP, which a provider's NAT may draw from another pool, and any number of gateways may be hostile |
+| The client sends to the address, to see whether that is its own | A liar sends it back |
+| Believing two after a long wait | That buys time with a relay |
+
+**Cost.** A dial waits for the third answer, and not the second. Three listed servers, as the guide used to advise, have none to spare. On the fake clock, with one down, a running client kept its relay and a new one stayed on the lifeline for the 7 minutes tried, and neither paid. With one blocked at the border the person paid once, after 5 minutes, for an open port. If a network has no open port, that person stays on the lifeline until the list is amended.
+
+Three liars still learn relays. A client can know its address only from others, so some number always will.
+
+**Tests.** `TestTwoLyingSTUNServersLearnNoRelay`, which now lists a third server, `TestOnlyAQuorumOfSTUNServersThatAgreeIsBelieved`, `TestNoNewListHasJustTwoSTUNServers`, `TestTheLossOfOneSTUNServerOfThreeCostsNothing` and `TestABorderThatBlocksOneSTUNServerOfThreeCostsOneMove`.

@@ -96,6 +96,7 @@ type Client struct {
 	inviting   chan struct{} // filled by the call of Invite that is being served
 	saveFailed chan struct{} // wakes keepSaving
 	relayPort  atomic.Pointer[relayPort]
+	ownAddress atomic.Pointer[ownAddress]
 	hearsSTUN  atomic.Bool                    // at the last dial of a relay behind NAT
 	savedShard atomic.Pointer[keyspace.Shard] // see noteLookup
 	lastView   atomic.Pointer[machine.View]   // for those that cannot take the lock

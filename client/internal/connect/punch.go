@@ -27,10 +27,30 @@ type relayPort struct {
 	port  uint16
 }
 
-func (c *Client) locate(ctx context.Context, socket net.PacketConn, like netip.Addr) (punch.Mapping, error) {
+func (c *Client) locate(ctx context.Context, socket net.PacketConn, like, known netip.Addr) (punch.Mapping, error) {
 	ctx, cancel := context.WithTimeout(ctx, 4*c.servers.Line().RTT()+time.Second) // for a name, and three tries
 	defer cancel()
-	return punch.Locate(ctx, socket, c.servers.Network().Roster().STUN, c.cfg.Host.LookupNetIP, like)
+	return punch.Locate(ctx, socket, c.servers.Network().Roster().STUN, c.cfg.Host.LookupNetIP, like, known)
+}
+
+// An ownAddress is where enough STUN servers have seen this machine. It is kept only in memory.
+type ownAddress struct {
+	network context.Context // see presentNetwork
+	ip      netip.Addr
+}
+
+// locateForDial goes by what earlier dials on this network have found, so that they outlast the loss of a server.
+// A survey does not: the relay that it buys must still be reached after a restart.
+func (c *Client) locateForDial(ctx context.Context, socket net.PacketConn, relay netip.Addr) (punch.Mapping, error) {
+	own := ownAddress{network: c.presentNetwork()}
+	if last := c.ownAddress.Load(); last != nil && last.network == own.network {
+		own = *last
+	}
+	mapping, err := c.locate(ctx, socket, relay, own.ip)
+	if err == nil {
+		c.ownAddress.Store(&ownAddress{own.network, mapping.Addr.Addr()})
+	}
+	return mapping, err
 }
 
 // askSTUN finds whether the line passes UDP, and keeps one outside port for a socket, whoever that sends to.
@@ -43,10 +63,10 @@ func (c *Client) askSTUN(ctx context.Context) reach.STUN {
 		return reach.Unknown
 	}
 	defer socket.Close()
-	switch mapping, err := c.locate(ctx, socket, netip.IPv4Unspecified()); {
+	switch mapping, err := c.locate(ctx, socket, netip.IPv4Unspecified(), netip.Addr{}); {
 	case mapping.Steady:
 		return reach.Steady
-	case err == nil:
+	case err == nil, errors.Is(err, punch.ErrUnconfirmed):
 		return reach.Answered
 	case errors.Is(err, punch.ErrSilence):
 		return reach.Silent
@@ -75,7 +95,7 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, guess freez
 		Frugal: guess.braided || dialer.Attempt > 1, // The first dial may have frozen in its handshake.
 		Locate: func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error) {
 			go c.servers.Connect(ctx) // The call will need a gateway, and this ends with the dial.
-			mapping, err := c.locate(ctx, socket, relay)
+			mapping, err := c.locateForDial(ctx, socket, relay)
 			if ctx.Err() == nil {
 				c.hearsSTUN.Store(err == nil)
 			}

@@ -102,7 +102,7 @@ func (c *Client) hearsSTUNOverIPv6(ctx context.Context) bool {
 		return false
 	}
 	defer socket.Close()
-	mapping, err := c.locate(ctx, socket, netip.IPv6Unspecified())
+	mapping, err := c.locate(ctx, socket, netip.IPv6Unspecified(), netip.Addr{})
 	return err == nil && mapping.Addr.Addr().Unmap().Is6() // Through NAT64 they see an address of IPv4.
 }
 

@@ -93,7 +93,7 @@ The network can grow by amendments, and keep its users.
 		fs.Required = []string{"ip", "dir"}
 		fs.TextVar(&s.ip, "ip", netip.Addr{}, "this server's public `IP` address")
 		fs.UintVar(&s.gatewayPort, "gateway-port", 443, "at the first run, put the gateway on this `PORT`")
-		fs.Func("stun", "at the first run, list the public STUN server at `HOST:PORT`; relays behind NAT need two or more", func(server string) error {
+		fs.Func("stun", "at the first run, list the public STUN server at `HOST:PORT`; relays behind NAT need three, and five to spare two", func(server string) error {
 			s.stun = append(s.stun, "--stun", server)
 			return nil
 		})

@@ -24,7 +24,7 @@ const (
 	stunMisses = 3
 )
 
-var errNoSTUN = errors.New("the STUN servers have stopped answering, so nobody can dial a relay behind NAT, and its people wait on the lifeline: " +
+var errNoSTUN = errors.New("too many STUN servers have stopped answering, so people cannot dial relays behind NAT, and wait on the lifeline: " +
 	"see that this machine can send UDP, or amend the list of STUN servers")
 
 type stunWatch struct {
@@ -37,6 +37,9 @@ func (f *Feed) checkSTUN(ctx context.Context) bool {
 	// A portal that hangs up must not spoil the result for others.
 	return punch.STUNWorks(context.WithoutCancel(ctx), f.Host.Sockets().DialUDP, f.Network.Roster().STUN)
 }
+
+// CheckSTUNList warns of a roster that lists too few.
+func (f *Feed) CheckSTUNList() error { return punch.CheckList(f.Network.Roster().STUN) }
 
 // STUNIsDown reports whether the STUN servers have answered before, and now do not.
 func (f *Feed) STUNIsDown() bool { return f.stun.down.Load() }

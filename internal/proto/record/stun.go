@@ -18,7 +18,7 @@ func (r *Roster) codeSTUN(c *wire.Codec) {
 
 func (r *Roster) validateSTUN() error {
 	if n := len(r.STUN); n == 1 || n > MaxSTUN || n > 0 && r.Extension == "" {
-		return fmt.Errorf("list from 2 to %d STUN servers, or none: a client believes only two that agree", MaxSTUN)
+		return fmt.Errorf("list from 3 to %d STUN servers, or none: a client believes only several that agree", MaxSTUN)
 	}
 	for i, server := range r.STUN {
 		name, port, _ := net.SplitHostPort(server)

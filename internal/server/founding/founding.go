@@ -21,6 +21,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/punch"
 )
 
 // A Descriptor is what one party asks to have listed. Exactly one field is set.
@@ -223,6 +224,9 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 	if err != nil {
 		return nil, err
 	}
+	if err := punch.CheckList(r.STUN); err != nil {
+		return nil, err
+	}
 	r.Extension = record.Rules
 	return record.NewNetwork(r)
 }
@@ -246,6 +250,9 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	}
 	next, err := draft(params, append(descriptors, add...), len(descriptors), n.Rosters(0))
 	if err != nil {
+		return next, err
+	}
+	if err := punch.CheckList(next.STUN); err != nil && !slices.Equal(next.STUN, n.Roster().STUN) {
 		return next, err
 	}
 	next.Since, next.Extension = n.Roster().Since, n.Roster().Extension

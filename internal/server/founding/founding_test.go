@@ -156,3 +156,14 @@ func TestAnApproverSeesEveryValueAndAnyReordering(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNewListHasJustTwoSTUNServers(t *testing.T) {
+	n, three := found(t, record.Seed{1}), []Descriptor{{STUN: "a.example:1"}, {STUN: "b.example:1"}, {STUN: "c.example:1"}}
+	if _, err := Amend(n, n.Params(), three, nil); err != nil {
+		t.Error(err)
+	}
+	_, amending := Amend(n, n.Params(), three[:2], nil)
+	if _, founding := Found(n.Params(), append(Descriptors(n.Roster()), three[:2]...)); amending == nil || founding == nil {
+		t.Errorf("amending gives %v, and founding %v", amending, founding)
+	}
+}

@@ -46,13 +46,13 @@ var safeguards = []struct {
 	{"separation", "one party runs a lifeline and a portal, so it sees both who people are and where they go: give the lifeline to another", func(inv *Inventory) bool {
 		return !slices.ContainsFunc(inv.withRole("lifeline"), func(s *Server) bool { return len(inv.Portals(s.Party)) > 0 })
 	}},
-	{"stun", "under two STUN servers are listed on different hosts, so volunteers behind NAT cannot help: list three", func(inv *Inventory) bool {
+	{"stun", "under three STUN servers are listed on different hosts, so volunteers behind NAT cannot help safely: list five", func(inv *Inventory) bool {
 		hosts := map[string]bool{}
 		for _, d := range inv.stun {
 			name, _, _ := net.SplitHostPort(d.STUN)
 			hosts[strings.ToLower(name)] = true
 		}
-		return len(hosts) >= 2
+		return len(hosts) >= 3
 	}},
 	{"nodes", "fewer /16s have a node than min-nodes, which is 8 unless you set it: add nodes at other providers", func(inv *Inventory) bool {
 		prefixes := map[netip.Prefix]bool{}

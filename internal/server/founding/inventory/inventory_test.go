@@ -119,8 +119,8 @@ func TestANetworkIsNotFoundedOnStaleOrMissingKeys(t *testing.T) {
 		"g1 has changed":                        strings.Replace(text, `"shop.`, `"store.`, 1),
 		`prepare" on l1,`:                       text[:strings.Index(text, "[key.l1]")],
 		"p2 and p1 must have the same operator": strings.Replace(text, "p2]\nparty = \"cy", "p2]\nparty = \"bob", 1),
-		"under two STUN":                        strings.Replace(text, "\nstun", "\n#", 1),
-		"on different hosts":                    strings.NewReplacer(".net:3478", ".com:1", ".org:3478", ".com:2").Replace(text),
+		"under three STUN":                      strings.Replace(text, "\nstun", "\n#", 1),
+		"on different hosts":                    strings.NewReplacer(".net:3478", ".com:1", ".org:3478", ".com:2", "one.example:3478", "two.example:1").Replace(text),
 		"has not begun in UTC":                  strings.Replace(text, "2026-01-01", "2030-02-01", 1),
 	} {
 		if _, err := found(changed); !strings.Contains(fmt.Sprint(err), want) {
