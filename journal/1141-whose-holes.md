@@ -1,4 +1,4 @@
-# 1141. Whose holes? (bug 420, open)
+# 1141. Whose holes? (bug 420)
 
 **Problem.** A relay opens 100 holes a second, since each takes a place in its volunteer's router. A call shows only that its sender has the home's secret, and it may name any address.
 So one member can take them all. The portal's own calls are spared, so it vouches for the relay. The others get no receipt, and pay at the bound on doubt.
@@ -18,3 +18,5 @@ The fourth of these was built and undone, with addresses kept as secret hashes. 
 | The identity signs each call | This would work. But an untrusted relay could then follow a person from one address to the next |
 
 What should work is an anonymous token for each call, of which an identity can draw only so many. That is a new issuer and a new format. So this is a bug, and no limit.
+
+It was later fixed with the lifeline's pass: see [5560](5560-counting-calls-by-a-pass.md).

@@ -15,7 +15,9 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/portal/calls"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/punch"
 )
@@ -78,6 +80,15 @@ func (p *portal) councilHearsSTUN(ctx context.Context) bool {
 	}
 	asking.Wait()
 	return hear.Load() >= int64(roster.HonestAmong())
+}
+
+// passChecker returns the function that verifies the passes which come with calls to an operator.
+func (p *portal) passChecker(operator record.Seed) func(*message.Call) (pass.Serial, error) {
+	box := operator.Signer().Box()
+	return func(call *message.Call) (pass.Serial, error) {
+		epoch, _ := p.epochs()
+		return pass.ShownIn(p.Network, box, pass.WeekOf(epoch), call)
+	}
 }
 
 func (p *portal) collectCalls(ctx context.Context) {

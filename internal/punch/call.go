@@ -59,26 +59,23 @@ func keyedProof(to record.Contact, sealed *message.SealedCall) [16]byte {
 	return proof(to.Secret, "punch proof for key", to.Public[:], sealed[:])
 }
 
-func unkeyedProof(to record.Contact, sealed *message.SealedCall) [16]byte {
-	return proof(to.Secret, "punch proof", sealed[:])
-}
-
 // IsFor reports whether a call was made to this very relay, by someone who has its secret.
 func IsFor(call *message.Call, relay record.Contact) bool {
 	want := keyedProof(relay, &call.Sealed)
 	return subtle.ConstantTimeCompare(want[:], call.Proof[:]) == 1
 }
 
-// MayBeFor reports whether a call names no key, and was made by someone who has a relay's secret.
-func MayBeFor(call *message.Call, relay record.Contact) bool {
-	want := unkeyedProof(relay, &call.Sealed)
-	return subtle.ConstantTimeCompare(want[:], call.Proof[:]) == 1
+// Refusal returns what stands in for a receipt if a relay has no hole to spare. It is evidence of nothing.
+func Refusal(call *message.Call, relay record.Contact) message.Receipt {
+	return message.Receipt{Proof: proof(relay.Secret, "punch refusal", call.Sealed[:])}
 }
 
 // A Call is one that has been made, and awaits its receipt. Its sender fills in the Operator.
 type Call struct {
 	message.Call
-	shared hpke.Context
+	shared  hpke.Context
+	refusal message.Receipt
+	hasPass bool // its sender has one, and has yet to show it
 }
 
 func newCall(to record.Contact, r request) (*Call, error) {
@@ -91,12 +88,14 @@ func newCall(to record.Contact, r request) (*Call, error) {
 		return nil, errNoBox
 	}
 	c := &Call{Call: message.Call{Bucket: Bucket(to.Secret), Sealed: message.SealedCall(sealed)}, shared: shared}
-	c.Proof = keyedProof(to, &c.Sealed)
+	c.Proof, c.refusal = keyedProof(to, &c.Sealed), Refusal(&c.Call, to)
 	return c, nil
 }
 
-// OmitKey makes the call one that a portal which knows no keyed proof can pass on.
-func (c *Call) OmitKey(to record.Contact) { c.Proof = unkeyedProof(to, &c.Sealed) }
+// IsAnsweredBy reports whether a caller need ask no further gateway: r is a receipt, or a refusal that its pass can overcome.
+func (c *Call) IsAnsweredBy(r message.Receipt) bool {
+	return c.Accepts(r) || c.hasPass && r == c.refusal
+}
 
 // Accepts reports whether a receipt is the relay's own, for this call.
 func (c *Call) Accepts(r message.Receipt) bool {

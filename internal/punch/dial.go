@@ -31,6 +31,8 @@ type Caller struct {
 	Locate func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error)
 	// Send takes a call to the relay, and returns its answer.
 	Send func(context.Context, *Call) (message.Receipt, error)
+	// ShowPass, if not nil, adds the caller's pass to a call that has been refused. It shows the portal a weekly name, so no other call has it.
+	ShowPass func(*message.Call) error
 	// Opened, if not nil, is given the relay's present port once it has opened a hole, or the line has proved unable to ask for one.
 	// Until then a dial's failure is no evidence. It may be called from another goroutine, and after the dial has ended.
 	Opened func(port uint16)
@@ -59,7 +61,7 @@ func (c Caller) Through(d carrier.Dialer, relay record.Contact, seen time.Time) 
 		}
 		shut, noteOpen := context.WithCancel(calling)
 		go func() {
-			if r, err := c.Send(calling, call); err == nil && call.Accepts(r) {
+			if r, ok := c.place(calling, call); ok {
 				defer noteOpen()
 				if h.opened(call.portIn(r)); c.Opened != nil {
 					c.Opened(call.portIn(r))
@@ -72,6 +74,20 @@ func (c Caller) Through(d carrier.Dialer, relay record.Contact, seen time.Time) 
 		return h, nil
 	}
 	return d
+}
+
+// place sends a call, and returns the relay's receipt if that comes.
+func (c Caller) place(ctx context.Context, call *Call) (_ message.Receipt, ok bool) {
+	call.hasPass = c.ShowPass != nil
+	r, err := c.Send(ctx, call)
+	if err == nil && call.hasPass && r == call.refusal {
+		again := *call // A slower gateway may still be reading the first.
+		again.hasPass = false
+		if err = c.ShowPass(&again.Call); err == nil {
+			r, err = c.Send(ctx, &again)
+		}
+	}
+	return r, err == nil && call.Accepts(r)
 }
 
 func (c Caller) prepare(ctx context.Context, socket net.PacketConn, relay record.Contact, timestamp func() time.Time) (_ *Call, err error) {
@@ -100,7 +116,7 @@ func (c Caller) locate(ctx context.Context, socket net.PacketConn, relay record.
 	}
 	// The whole line may have been out until just before the receipt. So the dial
 	// counts only after another silence, and like any other it can then still succeed.
-	if r, lost := c.Send(ctx, call); lost != nil || !call.Accepts(r) {
+	if r, ok := c.place(ctx, call); !ok {
 		return from, ErrSilence
 	} else if silent() {
 		c.Opened(call.portIn(r))

@@ -11,10 +11,9 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -28,15 +27,19 @@ const (
 	// Each hole takes a place in the volunteer's router for about 30 s, and is a datagram from their
 	// address to one of the caller's choosing. These leave room for a whole home that is finding itself blocked.
 	holesPerSecond, holesAtOnce = 100, 2048
+	// holeSize is what one counts for in a [quota.Rate], which is meant for bytes.
+	holeSize = 1 << 10
 	// beaconGap is the least time between beacons, and the first wait of a relay that has just attached.
 	beaconGap = 250 * time.Millisecond
 )
 
 var (
 	errReplay    = errors.New("the call is a replay, or its timestamp does not fit")
-	errTooMany   = errors.New("too many holes are open")
 	errNotPublic = errors.New("the call names an address that is not public")
 )
+
+// ErrCrowded means that a caller has had its share. The call is not used up, so it can come again with a pass.
+var ErrCrowded = errors.New("too many holes are open")
 
 // ErrBlind means that a call named no address, so no hole was opened.
 var ErrBlind = errors.New("the caller hears no STUN server")
@@ -50,18 +53,18 @@ type Door struct {
 	meter      func(net.Addr) carrier.Pay
 	now        func() time.Time
 	called     chan struct{}
-	holes      *rate.Limiter // for clients
+	holes      *quota.Rate // for clients, by tag
 	unanswered *unanswered
 }
 
 // NewDoor returns the door of a relay that has just begun to listen on socket, as cfg says. That must have a Meter.
 func NewDoor(socket net.PacketConn, box record.Box, self record.Contact, cfg carrier.ListenConfig) *Door {
-	return &Door{socket, box, self, cfg.NewReplayFilter(), cfg.Meter, cfg.Now, make(chan struct{}, 1), rate.NewLimiter(holesPerSecond, holesAtOnce), &unanswered{seed: maphash.MakeSeed()}}
+	return &Door{socket, box, self, cfg.NewReplayFilter(), cfg.Meter, cfg.Now, make(chan struct{}, 1), quota.NewRateWithBurst(holesPerSecond*holeSize, holesAtOnce*holeSize), &unanswered{seed: maphash.MakeSeed()}}
 }
 
 // Open answers a call, with the port at which the portal sees the relay. Ingress is valid only for that portal's own calls.
 // With [ErrBlind] the receipt is good too.
-func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress netip.Addr, port uint16) (none message.Receipt, _ error) {
+func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, tag Tag, ingress netip.Addr, port uint16) (none message.Receipt, _ error) {
 	var r request
 	plain, shared, err := d.box.Open(record.Hash{}, callLabel, sealed[:])
 	if err := errors.Join(err, wire.Unmarshal(plain, &r)); err != nil {
@@ -78,11 +81,8 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	to := net.UDPAddrFromAddrPort(r.from)
 	payer := to
 	if !ingress.IsValid() {
-		if !d.filter.Admit(r.id, r.timestamp) || !host.Sleep(ctx, d.filter.Early(r.timestamp)) {
-			return none, errReplay
-		}
-		if r.from != nowhere && !d.unanswered.allow(r.from.Addr()) || !d.holes.Allow() {
-			return none, errTooMany
+		if err := d.admit(ctx, r, tag); err != nil {
+			return none, err
 		}
 		payer = net.UDPAddrFromAddrPort(nowhere) // A call can name anyone's address, so all have one share.
 	}
@@ -99,6 +99,27 @@ func (d *Door) Open(ctx context.Context, sealed *message.SealedCall, ingress net
 	return receipt(shared, port), nil
 }
 
+// admit returns nil if a client's call may have a hole. Passes take turns, and calls without have only what those leave.
+func (d *Door) admit(ctx context.Context, r request, tag Tag) (err error) {
+	if r.from != nowhere {
+		if !d.unanswered.allow(tag, r.from.Addr()) {
+			return ErrCrowded
+		}
+		defer func() {
+			if err != nil {
+				d.unanswered.forgive(r.from.Addr())
+			}
+		}()
+	}
+	if !d.holes.Allow(holeSize) && (tag == Tag{} || d.holes.Wait(ctx, quota.Owner{string(tag[:])}, holeSize) != nil) {
+		return ErrCrowded
+	}
+	if !d.filter.Admit(r.id, r.timestamp) || !host.Sleep(ctx, d.filter.Early(r.timestamp)) {
+		return errReplay
+	}
+	return nil
+}
+
 // newOpener returns a datagram that does nothing but open its sender's NAT.
 func newOpener() []byte {
 	opener := make([]byte, MaxOpener-rand.IntN(MaxOpener/2))
@@ -106,7 +127,7 @@ func newOpener() []byte {
 	return opener
 }
 
-// Heard says that a flight with the relay's secret has come from peer, so holes to it are wanted.
+// Heard says that a flight with the relay's secret has come from peer, so a hole to it was wanted.
 func (d *Door) Heard(peer net.Addr) { d.unanswered.forgive(addrOf(peer).Addr()) }
 
 // Beacon sends beacons to a portal until ctx ends. They keep the relay's outside port, and show it to the portal,

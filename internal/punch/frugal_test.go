@@ -62,7 +62,7 @@ func TestAFrugalDialSendsItsFlightOnce(t *testing.T) {
 					if !host.Sleep(ctx, callTakes) || c.losesCall {
 						return none, nil
 					}
-					if r, err := d.Open(ctx, &call.Sealed, netip.Addr{}, c.port); !c.losesReceipts {
+					if r, err := d.Open(ctx, &call.Sealed, Tag{}, netip.Addr{}, c.port); !c.losesReceipts {
 						return r, err
 					}
 					return none, nil

@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/punch/punchtest"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
@@ -27,7 +26,7 @@ func TestTwoLyingSTUNServersLearnNoRelay(t *testing.T) {
 		defer cancel()
 		m, _ := Locate(ctx, socket, listed, nil, caller.Addr(), netip.Addr{})
 		d := newTestDoor()
-		if d.Open(t.Context(), &d.callFrom(m.Addr).Sealed, netip.Addr{}, 1); slices.Contains(d.to, caller.String()) {
+		if d.Open(t.Context(), &d.callFrom(m.Addr).Sealed, Tag{}, netip.Addr{}, 1); slices.Contains(d.to, caller.String()) {
 			t.Error("the relay sent to the liars")
 		}
 	})
@@ -37,7 +36,7 @@ func TestCallsCannotFloodAThirdParty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		for range 500 {
-			d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1)
+			d.Open(t.Context(), &d.callFrom(caller).Sealed, Tag{}, netip.Addr{}, 1)
 		}
 		if len(d.to) > 100 {
 			t.Errorf("an address that never answered got %d datagrams at once", len(d.to))
@@ -49,7 +48,7 @@ func TestAnAddressThatAnswersGetsEveryHole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		for range 500 {
-			if _, err := d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1); err != nil {
+			if _, err := d.Open(t.Context(), &d.callFrom(caller).Sealed, Tag{}, netip.Addr{}, 1); err != nil {
 				t.Fatal(err)
 			}
 			d.Heard(net.UDPAddrFromAddrPort(caller))
@@ -58,11 +57,10 @@ func TestAnAddressThatAnswersGetsEveryHole(t *testing.T) {
 }
 
 func TestCallsCannotFloodAThirdPartysNetwork(t *testing.T) {
-	knownbug.Open(t, 1441, "a network that never answered")
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		for i := range 500 {
-			d.Open(t.Context(), &d.callFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, 0, byte(i)}), 4000)).Sealed, netip.Addr{}, 1)
+			d.Open(t.Context(), &d.callFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, 0, byte(i)}), 4000)).Sealed, Tag{}, netip.Addr{}, 1)
 		}
 		if len(d.to) > 100 {
 			t.Errorf("a network that never answered got %d datagrams at once", len(d.to))

@@ -56,7 +56,9 @@ func (in *instance) answerRing(ctx context.Context, stream net.Conn, ingress net
 	if !ring.Own {
 		ingress = netip.Addr{}
 	}
-	if receipt, err := in.holes.Open(ctx, &ring.Sealed, ingress, ring.Port); err == nil || errors.Is(err, punch.ErrBlind) {
-		uplink.Send(stream, &uplink.Rung{Receipt: receipt, Blind: err != nil}) // If it is lost, the client calls again.
+	receipt, err := in.holes.Open(ctx, &ring.Sealed, ring.Tag, ingress, ring.Port)
+	rung := uplink.Rung{Receipt: receipt, Blind: errors.Is(err, punch.ErrBlind), Crowded: errors.Is(err, punch.ErrCrowded)}
+	if err == nil || rung.Blind || rung.Crowded {
+		uplink.Send(stream, &rung) // If it is lost, the client calls again.
 	}
 }

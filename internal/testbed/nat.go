@@ -16,7 +16,7 @@ func (w *World) foundSTUN() {
 	if w.plan.Carrier != kinds.Punched && !w.plan.STUN {
 		return
 	}
-	w.STUN = w.NewServers("stun", 3, func(_ context.Context, p Process) error {
+	w.STUN = w.NewServers("stun", 4, func(_ context.Context, p Process) error {
 		socket, err := p.Host.Sockets().ListenUDP(p.Server.Addr.String())
 		if err == nil {
 			punchtest.ServeSTUN(socket, nil)

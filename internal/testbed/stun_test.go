@@ -11,14 +11,14 @@ import (
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-func TestTheLossOfOneSTUNServerOfThreeCostsNothing(t *testing.T) {
+func TestTheLossOfAllButTwoSTUNServersCostsNothing(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	plan := behindNAT
 	plan.Lifelines = 1
 	testbed.Run(t, plan, func(w *testbed.World) {
 		p := w.People[0]
-		heal := w.CutOff(w.STUN[0])
+		heal := w.CutOff(w.STUN[2:])
 		p.Relay().RestartRouter() // It must dial again, from an address that it knows.
 		time.Sleep(30 * time.Second)
 		p.AwaitRelay(time.Second)
@@ -35,7 +35,7 @@ func TestTheLossOfOneSTUNServerOfThreeCostsNothing(t *testing.T) {
 	})
 }
 
-func TestABorderThatBlocksOneSTUNServerOfThreeCostsOneMove(t *testing.T) {
+func TestABorderThatPassesOnlyTwoSTUNServersCostsOneMove(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	plan := behindNAT
@@ -45,7 +45,7 @@ func TestABorderThatBlocksOneSTUNServerOfThreeCostsOneMove(t *testing.T) {
 		if p.Relay().Carrier() != kinds.Punched {
 			w.T.Fatal("its first relay has an open port")
 		}
-		w.Block(w.STUN[0])
+		w.Block(w.STUN[2:]...)
 		p.Open()
 		p.AwaitRelay(timing.DoubtBound + time.Minute)
 		p.Open()

@@ -17,8 +17,8 @@ A stored roster that lists just two keeps the old rule, or its relays would serv
 | The client sends to the address, to see whether that is its own | A liar sends it back |
 | Believing two after a long wait | That buys time with a relay |
 
-**Cost.** A dial waits for the third answer, and not the second. Three listed servers, as the guide used to advise, have none to spare. On the fake clock, with one down, a running client kept its relay and a new one stayed on the lifeline for the 7 minutes tried, and neither paid. With one blocked at the border the person paid once, after 5 minutes, for an open port. If a network has no open port, that person stays on the lifeline until the list is amended.
+**Cost.** A dial waits for the third answer, and not the second. Three listed servers, as the guide used to advise, have none to spare. On the fake clock, with two left, a running client kept its relay and a new one stayed on the lifeline for the 7 minutes tried, and neither paid. With all but two blocked at the border the person paid once, after 5 minutes, for an open port. If a network has no open port, that person stays on the lifeline until the list is amended.
 
 Three liars still learn relays. A client can know its address only from others, so some number always will.
 
-**Tests.** `TestTwoLyingSTUNServersLearnNoRelay`, which now lists a third server, `TestOnlyAQuorumOfSTUNServersThatAgreeIsBelieved`, `TestNoNewListHasJustTwoSTUNServers`, `TestTheLossOfOneSTUNServerOfThreeCostsNothing` and `TestABorderThatBlocksOneSTUNServerOfThreeCostsOneMove`.
+**Tests.** `TestTwoLyingSTUNServersLearnNoRelay`, which now lists a third server, `TestOnlyAQuorumOfSTUNServersThatAgreeIsBelieved`, `TestNoNewListHasJustTwoSTUNServers`, `TestTheLossOfAllButTwoSTUNServersCostsNothing` and `TestABorderThatPassesOnlyTwoSTUNServersCostsOneMove`. The fake clock's networks now list four servers, so as still to have one to spare: `TestARelayBehindNATIsReachedWithoutTheCouncil` stops one, and failed with three.

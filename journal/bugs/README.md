@@ -801,3 +801,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
 - [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.
 - [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
+- [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.

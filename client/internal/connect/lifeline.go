@@ -25,7 +25,9 @@ var errNoLifeline = errors.New("the network has no lifeline, or this client has 
 
 // hasLifeline reports whether dialLifeline could succeed. It leaves the pass's age for
 // the lifeline to judge, since this machine's date may be wrong. The lock must be held.
-func (c *Client) hasLifeline() bool { return c.mayHavePass() && c.wallet.Pass != nil }
+func (c *Client) hasLifeline() bool {
+	return c.mayHavePass() && c.wallet.Pass != nil && len(c.servers.Network().Roster().Lifelines) > 0
+}
 
 func (c *Client) otherLifelines() int {
 	if !c.hasLifeline() {
@@ -34,8 +36,13 @@ func (c *Client) otherLifelines() int {
 	return len(c.servers.Network().Roster().Lifelines) - 1
 }
 
+// mayHavePass reports whether the network has a use for one: a lifeline, or relays behind NAT.
 func (c *Client) mayHavePass() bool {
-	return c.servers != nil && len(c.servers.Network().Roster().Lifelines) > 0 && !c.wallet.Private
+	if c.servers == nil || c.wallet.Private {
+		return false
+	}
+	roster := c.servers.Network().Roster()
+	return len(roster.Lifelines)+len(roster.STUN) > 0
 }
 
 // keepPasses fetches each week's pass until the client is closed.

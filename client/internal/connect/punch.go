@@ -89,10 +89,15 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, guess freez
 	if last := c.relayPort.Load(); last != nil && last.relay == relay.Key {
 		contact.Addr = netip.AddrPortFrom(contact.Addr.Addr(), last.port)
 	}
+	var showPass func(*message.Call) error
+	if held := c.snapshot().Pass; held != nil {
+		showPass = func(call *message.Call) error { return held.ShowIn(c.servers.Network().ID(), call) }
+	}
 	return punch.Caller{
-		Open:   c.cfg.Host.OpenUDP,
-		Heard:  guess.heard,
-		Frugal: guess.braided || dialer.Attempt > 1, // The first dial may have frozen in its handshake.
+		ShowPass: showPass,
+		Open:     c.cfg.Host.OpenUDP,
+		Heard:    guess.heard,
+		Frugal:   guess.braided || dialer.Attempt > 1, // The first dial may have frozen in its handshake.
 		Locate: func(ctx context.Context, socket net.PacketConn, relay netip.Addr) (netip.AddrPort, error) {
 			go c.servers.Connect(ctx) // The call will need a gateway, and this ends with the dial.
 			mapping, err := c.locateForDial(ctx, socket, relay)
@@ -111,10 +116,7 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, guess freez
 			ctx, cancel := context.WithTimeout(ctx, holeLife)
 			defer cancel()
 			call.Operator = relay.Operator
-			if dialer.Attempt > 0 && dialer.Attempt%2 == 0 { // The portal may not have been updated.
-				call.OmitKey(contact)
-			}
-			return c.servers.Call(ctx, &call.Call, call.Accepts, dialer.Attempt)
+			return c.servers.Call(ctx, &call.Call, call.IsAnsweredBy, dialer.Attempt)
 		},
 		Opened: func(port uint16) {
 			if c.relayPort.Store(&relayPort{relay.Key, port}); reached != nil {

@@ -21,6 +21,8 @@ const (
 	// slots is how many calls may wait. The oldest makes way, so a flood must
 	// bring this many in the time of one honest call before it fails any.
 	slots = 1 << 14
+	// maxPasses bounds the bytes of those in one answer to a portal.
+	maxPasses = 1 << 20
 	// callWait is how long a call waits for its receipt, and collectWait how long a portal waits for calls.
 	callWait, collectWait = 4 * time.Second, 5 * time.Second
 )
@@ -119,10 +121,11 @@ func (b *Board) since(after uint64, operator record.Key) (*control.Calls, <-chan
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	calls := &control.Calls{Last: b.last - min(b.last-after, slots)}
-	for calls.Last < b.last && len(calls.Waiting) < control.MaxCalls {
+	for passes := 0; calls.Last < b.last && len(calls.Waiting) < control.MaxCalls && passes < maxPasses; {
 		calls.Last++
 		if c := b.waiting[calls.Last%slots]; c != nil && c.Call.Operator == operator {
 			calls.Waiting = append(calls.Waiting, c.NumberedCall)
+			passes += len(c.Call.Pass)
 		}
 	}
 	return calls, b.notifier(operator).Next()

@@ -20,17 +20,18 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/punch"
 	"example.com/hopscotch/internal/uplink"
 )
 
 const (
-	// maxRinging bounds the clients' calls that await their relays. The places are shared by relay, and then by gateway.
+	// maxRinging bounds the clients' calls that await their relays. The places are shared by relay, then by tag, and then by gateway.
 	maxRinging = 8192
 	// maxAnswers is several seconds of a wave's calls, in about 30 MiB.
 	maxAnswers = 1 << 17
-	// maxPerGateway bounds those from one gateway to one relay, so that a hostile one cannot crowd out the others there.
+	// maxPerGateway bounds those of one tag from one gateway to one relay, so that neither can crowd out the others there.
 	maxPerGateway = 128
 	// maxPerRelay leaves its uplink streams for the portal's own calls, however many gateways there are.
 	maxPerRelay = uplink.MaxStreams / 4
@@ -41,7 +42,6 @@ const (
 
 var (
 	errNotAttached = errors.New("the relay is not attached here")
-	errBusy        = errors.New("too many calls await the relay")
 )
 
 // A Ring is that of a relay's uplink.
@@ -51,7 +51,7 @@ type relay struct {
 	contact   record.Contact
 	ring      Ring
 	beaconKey record.Seed
-	ringing   quota.Counter[string] // by gateway
+	ringing   quota.Counter[string] // by tag and gateway
 	streams   *quota.Pool           // of its uplink, that clients' calls may hold
 	attached  time.Time
 	heard     chan struct{} // closed at its first beacon
@@ -75,6 +75,7 @@ type Exchange struct {
 	places  *quota.Pool
 	answers *lru.Cache[[16]byte, *answer] // by the call's proof
 	stun    punch.Witness
+	tags    tags
 
 	mu        sync.Mutex
 	byBucket  index[uint8]
@@ -97,11 +98,11 @@ func (x index[K]) remove(k K, r *relay) {
 }
 
 // NewExchange returns one with no relays.
-func NewExchange(checkSTUN func(context.Context) bool) *Exchange {
+func NewExchange(checkSTUN func(context.Context) bool, checkPass func(*message.Call) (pass.Serial, error)) *Exchange {
 	answers, _ := lru.New[[16]byte, *answer](maxAnswers) // Its size is valid.
 	return &Exchange{
 		answers: answers, places: quota.NewPool(maxRinging), byBucket: index[uint8]{}, byAddress: index[netip.Prefix]{},
-		stun: punch.Witness{Check: checkSTUN}, collected: time.Now(), sentAway: map[record.Key]time.Time{},
+		tags: newTags(checkPass), stun: punch.Witness{Check: checkSTUN}, collected: time.Now(), sentAway: map[record.Key]time.Time{},
 	}
 }
 
@@ -138,13 +139,12 @@ func (e *Exchange) attachedAs(c record.Contact) (_ *relay, port uint16) {
 	return nil, 0
 }
 
-// callee gives a call that names no key to the first that attached with its secret, since a copy usually comes later.
 func (e *Exchange) callee(call *message.Call) (_ *relay, port uint16) {
 	e.mu.Lock()
 	candidates := e.byBucket[call.Bucket]
 	e.mu.Unlock()
-	for _, r := range slices.Backward(candidates) {
-		if punch.IsFor(call, r.contact) || punch.MayBeFor(call, r.contact) {
+	for _, r := range candidates {
+		if punch.IsFor(call, r.contact) {
 			return e.attachedAs(r.contact)
 		}
 	}
@@ -182,36 +182,44 @@ func (e *Exchange) send(ctx context.Context, to record.Contact, call *punch.Call
 func (e *Exchange) pass(ctx context.Context, gateway string, r *relay, call *message.Call, port uint16) (none message.Receipt, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, ringTimeout)
 	defer cancel()
-	defer r.ringing.Add(gateway, -1)
-	if r.ringing.Add(gateway, +1) > maxPerGateway {
-		return none, errBusy
+	tag := e.tags.of(ctx, call, r.contact.Public, gateway)
+	share := string(tag[:])
+	defer r.ringing.Add(share+gateway, -1)
+	if r.ringing.Add(share+gateway, +1) > maxPerGateway {
+		return none, punch.ErrCrowded
 	}
 	for _, pool := range []*quota.Pool{r.streams, e.places} {
-		place := pool.Take(quota.Owner{string(r.contact.Public[:]), gateway}, cancel)
+		place := pool.Take(quota.Owner{string(r.contact.Public[:]), share, gateway}, cancel)
 		if place == nil {
-			return none, errBusy
+			return none, punch.ErrCrowded
 		}
 		defer place.Close()
 	}
 
-	// A relay answers a call once. But a client sends it through several gateways, and the first may keep the receipt.
-	a := &answer{done: make(chan struct{})}
+	// A relay answers a call once. But a client sends it through several gateways, and the first may keep the receipt, or strip the pass.
+	a, ring := &answer{done: make(chan struct{})}, &uplink.Ring{Sealed: call.Sealed, Port: port, Tag: tag}
 	if first, repeated, _ := e.answers.PeekOrAdd(call.Proof, a); repeated {
 		select {
 		case <-first.done:
-			return first.receipt, first.err
 		case <-ctx.Done():
 			return none, ctx.Err()
 		}
+		if first.err != punch.ErrCrowded || tag == (punch.Tag{}) {
+			return first.receipt, first.err
+		}
+		e.answers.Add(call.Proof, a)
 	}
 	defer close(a.done)
-	a.receipt, a.err = e.ring(ctx, r, &uplink.Ring{Sealed: call.Sealed, Port: port})
+	a.receipt, a.err = e.ring(ctx, r, ring)
 	return a.receipt, a.err
 }
 
 // ring keeps the receipt for a blind call unless STUN works, since the client will take that for evidence.
 func (e *Exchange) ring(ctx context.Context, r *relay, ring *uplink.Ring) (message.Receipt, error) {
 	rung, err := r.ring(ctx, ring)
+	if err == nil && rung.Crowded {
+		return message.Receipt{}, punch.ErrCrowded
+	}
 	if err == nil && rung.Blind && !e.stun.Hears(ctx) {
 		return message.Receipt{}, punch.ErrNoSTUN
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/punch"
 	"example.com/hopscotch/internal/uplink"
@@ -17,13 +18,15 @@ import (
 
 var contact = record.Contact{Addr: netip.MustParseAddrPort("192.0.2.9:5000"), Secret: record.Seed{1}}
 
+var noTag = string(make([]byte, len(punch.Tag{})))
+
 var beaconKey = record.Seed{3}
 
 func TestOnlyTheRelaysOwnNewBeaconMovesItsPort(t *testing.T) {
 	beacon := func(secret record.Seed, sent uint64) []byte {
 		return carrier.Secret(secret).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil)
 	}
-	e := NewExchange(nil)
+	e := NewExchange(nil, nil)
 	e.Attach(contact, beaconKey, nil)
 	for _, c := range []struct {
 		what, from string
@@ -45,7 +48,7 @@ func TestOnlyTheRelaysOwnNewBeaconMovesItsPort(t *testing.T) {
 
 func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := NewExchange(nil)
+		e := NewExchange(nil, nil)
 		e.Attach(contact, beaconKey, func(ctx context.Context, ring *uplink.Ring) (uplink.Rung, error) {
 			if ring.Sealed[0] == 0 {
 				<-ctx.Done()
@@ -57,15 +60,15 @@ func TestOneGatewayCannotCrowdTheOthersFromARelay(t *testing.T) {
 			go e.pass(t.Context(), "hostile", r, &message.Call{}, port)
 		}
 		synctest.Wait()
-		if _, err := e.pass(t.Context(), "honest", r, &message.Call{Proof: [16]byte{1}, Sealed: message.SealedCall{1}}, port); err != nil || r.ringing.Add("hostile", 0) != maxPerGateway {
-			t.Errorf("%v, beside %d hostile calls", err, r.ringing.Add("hostile", 0))
+		if _, err := e.pass(t.Context(), "honest", r, &message.Call{Proof: [16]byte{1}, Sealed: message.SealedCall{1}}, port); err != nil || r.ringing.Add(noTag+"hostile", 0) != maxPerGateway {
+			t.Errorf("%v, beside %d hostile calls", err, r.ringing.Add(noTag+"hostile", 0))
 		}
 	})
 }
 
 func TestThePortalsFirstCallAwaitsTheFirstBeacon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e, call := NewExchange(nil), new(punch.Call)
+		e, call := NewExchange(nil, nil), new(punch.Call)
 		e.Attach(contact, beaconKey, func(_ context.Context, ring *uplink.Ring) (uplink.Rung, error) {
 			return uplink.Rung{Receipt: message.Receipt{Port: ring.Port}}, nil
 		})
@@ -74,6 +77,41 @@ func TestThePortalsFirstCallAwaitsTheFirstBeacon(t *testing.T) {
 		})
 		if r, err := e.SendTo(contact)(t.Context(), call); err != nil || r.Port != 2 {
 			t.Errorf("it dials port %d: %v", r.Port, err)
+		}
+	})
+}
+
+func TestAPassGetsPastAFloodAndAGatewayThatStripsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := NewExchange(nil, func(call *message.Call) (pass.Serial, error) { return pass.Serial{call.Pass[0]}, nil })
+		var tags []punch.Tag
+		e.Attach(contact, beaconKey, func(ctx context.Context, ring *uplink.Ring) (uplink.Rung, error) {
+			if ring.Sealed[0] == 0 {
+				<-ctx.Done()
+			} else {
+				tags = append(tags, ring.Tag)
+			}
+			return uplink.Rung{Crowded: ring.Tag == punch.Tag{}}, ctx.Err()
+		})
+		r, port := e.attachedAs(contact)
+		for i := range 4 * maxPerGateway {
+			go e.pass(t.Context(), "honest", r, &message.Call{Proof: [16]byte{0, byte(i), byte(i >> 8)}, Pass: make([]byte, i%2)}, port)
+		}
+		time.Sleep(time.Second)
+		call := message.Call{Proof: [16]byte{1}, Sealed: message.SealedCall{1}}
+		if _, err := e.pass(t.Context(), "hostile", r, &call, port); err != punch.ErrCrowded {
+			t.Fatalf("with no pass it gets %v", err)
+		}
+		for range 2 {
+			call.Pass = []byte{1}
+			if _, err := e.pass(t.Context(), "honest", r, &call, port); err != nil {
+				t.Fatalf("with one it gets %v", err)
+			}
+			call.Proof[0]++
+			time.Sleep(tagLife)
+		}
+		if len(tags) != 3 || tags[1] == tags[2] {
+			t.Errorf("the relay saw the tags %x", tags)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/punch"
 )
 
 const (
@@ -73,7 +74,11 @@ func (e *Exchange) collectAt(ctx context.Context, g Gateway, name string, listed
 				continue
 			}
 			tasks.Go(func() {
-				if receipt, err := e.pass(ctx, name, r, &c.Call, port); err == nil {
+				receipt, err := e.pass(ctx, name, r, &c.Call, port)
+				if err == punch.ErrCrowded && len(receipts) < cap(receipts)/2 { // A flood's refusals leave room for receipts.
+					receipt, err = punch.Refusal(&c.Call, r.contact), nil
+				}
+				if err == nil {
 					select {
 					case receipts <- control.NumberedReceipt{Number: c.Number, Receipt: receipt}:
 					default: // The client will call again.

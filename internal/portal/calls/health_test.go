@@ -12,7 +12,7 @@ import (
 
 func TestOnlyAnUnheardRelayIsSentAwayAndOnlyOnceAnHour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e, times := NewExchange(nil), 0
+		e, times := NewExchange(nil, nil), 0
 		e.Attach(contact, beaconKey, nil)
 		for sent := range uint64(10) {
 			e.hear(carrier.Secret(beaconKey).Box("a beacon").Seal(nil, binary.BigEndian.AppendUint64(nil, sent), nil), contact.Addr)

@@ -229,11 +229,20 @@ func (e *Exit) route(addr netip.AddrPort) (*egress, string) {
 // connect dials addr, unless it is one of the portal's own. Then it waits until ctx ends, as if
 // nothing were there. A prompt refusal would let a client find the ingress by scanning near the egress.
 // The ingress's own port takes connections from everyone else, so it must take the exit's too.
-func (e *Exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
+func (e *Exit) connect(ctx context.Context, addr netip.AddrPort) (_ net.Conn, err error) {
 	from, to := e.route(addr)
 	if from == nil {
 		return nil, tunnel.ErrUnreachable
 	}
+	knocks := tunnelserver.KnocksOf(ctx)
+	if err := knocks.Take(ctx); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err == nil {
+			knocks.Answered()
+		}
+	}()
 	if local, ok := e.ingress[addr]; ok {
 		return from.dial(ctx, local)
 	}

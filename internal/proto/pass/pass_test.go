@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 var (
@@ -133,6 +135,52 @@ func TestRenewalsAreSpreadOverAWeeksFirstDay(t *testing.T) {
 	for at := begins; at.Before(begins.Add(day)); at = at.Add(day / parts) {
 		if n := staleAt(at.Add(day/parts)) - staleAt(at); n > 3*people/parts/2 {
 			t.Errorf("%d of %d ask in one part of %d", n, people, parts)
+		}
+	}
+}
+
+func TestAPassInACallIsForThatCallAndItsOperatorAlone(t *testing.T) {
+	operator, held := record.Seed{9}.Signer(), issue(10)
+	for name, c := range map[string]struct {
+		before func(*Held)
+		after  func(*message.Call)
+		reader record.Signer
+		want   error
+	}{
+		"as it was sent":   {reader: operator},
+		"another operator": {reader: record.Seed{8}.Signer(), want: record.ErrSealed},
+		"another call":     {after: func(c *message.Call) { c.Sealed[0]++ }, reader: operator, want: record.ErrForged},
+		"another serial":   {before: func(h *Held) { h.Serial[0]++ }, reader: operator, want: record.ErrForged},
+		"someone else's":   {before: func(h *Held) { h.Secret[0]++ }, reader: operator, want: record.ErrForged},
+	} {
+		h, sent, got := *held, message.Call{Operator: operator.Key()}, new(message.Call)
+		if c.before != nil {
+			c.before(&h)
+		}
+		if err := errors.Join(h.ShowIn(council.ID(), &sent), wire.Unmarshal(wire.Marshal(&sent), got)); err != nil {
+			t.Fatal(err)
+		}
+		if c.after != nil {
+			c.after(got)
+		}
+		if serial, err := ShownIn(council.Network, c.reader.Box(), 10, got); !errors.Is(err, c.want) || err == nil && serial != held.Serial {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	held.Votes = make([]record.Vote, record.MaxMembers)
+	call := message.Call{Operator: operator.Key()}
+	if err := held.ShowIn(council.ID(), &call); err != nil || len(call.Pass) > message.MaxShownPass {
+		t.Errorf("the longest has %d bytes: %v", len(call.Pass), err)
+	}
+}
+
+func BenchmarkShownIn(b *testing.B) {
+	operator := record.Seed{9}.Signer()
+	call, box := message.Call{Operator: operator.Key()}, operator.Box()
+	issue(10).ShowIn(council.ID(), &call)
+	for b.Loop() {
+		if _, err := ShownIn(council.Network, box, 10, &call); err != nil {
+			b.Fatal(err)
 		}
 	}
 }

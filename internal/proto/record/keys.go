@@ -10,10 +10,12 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
 	"log/slog"
 
+	"filippo.io/edwards25519"
 	"github.com/cloudflare/circl/hpke"
 	"github.com/cloudflare/circl/kem"
 
@@ -164,7 +166,26 @@ type Box struct {
 // Box returns the sealing key that belongs to s.
 func (s Seed) Box() Box {
 	seed := s.Derive("box")
-	private := must(scheme.UnmarshalBinaryPrivateKey(seed[:]))
+	return newBox(seed[:])
+}
+
+// Box returns the one that opens what is sealed to its key's [Key.BoxKey]. That has the scalar of RFC 8032.
+func (s Signer) Box() Box {
+	scalar := sha512.Sum512(s.private.Seed())
+	return newBox(scalar[:32])
+}
+
+// BoxKey maps k to X25519, by RFC 7748. It is for a party that lists no sealing key.
+func (k Key) BoxKey() (BoxKey, error) {
+	point, err := new(edwards25519.Point).SetBytes(k[:])
+	if err != nil {
+		return BoxKey{}, fmt.Errorf("unusable sealing key: %w", err)
+	}
+	return BoxKey(point.BytesMontgomery()), nil
+}
+
+func newBox(scalar []byte) Box {
+	private := must(scheme.UnmarshalBinaryPrivateKey(scalar))
 	// The first call of Public writes to the key, so it must come before the key is shared.
 	return Box{private, BoxKey(must(private.Public().MarshalBinary()))}
 }

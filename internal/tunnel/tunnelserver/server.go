@@ -108,6 +108,7 @@ type Server struct {
 	rate                               *quota.Rate
 	bequests                           *rate.Limiter // see maxBequests
 	offers                             offers
+	supplies                           supplies
 	intake, headroom                   atomic.Int64 // bytes since the buffers were counted, and how many call for that again
 	mayExceed                          chan struct{}
 	carried                            atomic.Int64
@@ -139,6 +140,7 @@ func New(cfg Config) (*Server, error) {
 		lingering:  quota.NewPool(max(maxStreams/2, min(maxSockets/4, maxBuffered/stalledCost))),
 		rate:       quota.NewRate(cfg.MaxRate),
 		bequests:   rate.NewLimiter(rate.Every(bequestEvery), maxBequests),
+		supplies:   newSupplies(),
 		offers:     offers{room: quota.NewPool(maxOffers)},
 	}
 	s.cfg.MaxBuffered, s.mayExceed = maxBuffered, make(chan struct{}, 1)

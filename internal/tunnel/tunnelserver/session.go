@@ -2,6 +2,7 @@ package tunnelserver
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -56,6 +57,7 @@ type session struct {
 	charged               int64  // bytes in the claim on memory; only chargeMemory uses it
 
 	datagrams datagramLimits
+	knocks    *Knocks
 
 	streams   atomic.Int64
 	lingering atomic.Int64 // streams that only wait for the kernel
@@ -70,6 +72,7 @@ func (s *Server) newSession(ctx context.Context, turn uint32, conn *resumable.Co
 		released: make(chan struct{}, 1),
 		slot:     s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
+	created.knocks = &Knocks{spare: make(chan struct{}, maxStreams), name: rand.Text(), origin: created.origin, from: s.supplies}
 	created.mux, created.stream = tunnel.NewSession(created.accept)
 	created.direct, created.endDirect = context.WithCancel(context.Background())
 	created.owner.Store(&owner)
@@ -78,6 +81,12 @@ func (s *Server) newSession(ctx context.Context, turn uint32, conn *resumable.Co
 		created.fail(resumable.ErrEvicted)
 	}
 	return created
+}
+
+func (s *session) origin() Origin {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lastRelay
 }
 
 // resume moves the session to conn, unless h is out of date.
@@ -224,7 +233,7 @@ func (s *session) serveStream(place *place) error {
 	if dial == nil {
 		return tunnel.ErrNotAllowed
 	}
-	dialing, cancel := context.WithDeadline(ctx, deadline)
+	dialing, cancel := context.WithDeadline(context.WithValue(ctx, knocksKey{}, s.knocks), deadline)
 	conn, err := dial(WithOwner(dialing, *s.owner.Load()), target)
 	cancel()
 	if err != nil {
@@ -242,7 +251,7 @@ func (s *session) serveStream(place *place) error {
 		}
 	})()
 	if udp {
-		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams})
+		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams, knocks: s.knocks})
 	} else {
 		if confirm {
 			stream.Write([]byte{0}) // If that fails, so does Join.

@@ -1,6 +1,7 @@
 package tunnelserver
 
 import (
+	"context"
 	"net"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// allows for a browser's DNS queries, and for the checks with which a call begins.
 	maxUnansweredRate = 100
 	answerLife        = 30 * time.Second
+	// knockWait is how long such a datagram waits for its turn among those of its relay: see [Knocks].
+	knockWait = time.Second
 )
 
 // datagramLimits are one session's.
@@ -42,6 +45,8 @@ func (l datagramLimits) allowUnanswered(first bool) bool {
 type limitedSocket struct {
 	net.Conn
 	limits   datagramLimits
+	knocks   *Knocks
+	knocked  atomic.Int32 // since the last answer
 	used     atomic.Bool
 	answered atomic.Pointer[time.Time] // when the target last sent something; nil if it has not
 }
@@ -54,6 +59,9 @@ func (s *limitedSocket) Read(p []byte) (int, error) {
 			return 0, err
 		}
 		s.answered.Store(new(host.Steady()))
+		for range min(s.knocked.Swap(0), maxStreams) {
+			s.knocks.Answered()
+		}
 		if n <= tunnel.MaxDatagram {
 			return n, nil
 		}
@@ -64,8 +72,18 @@ func (s *limitedSocket) Read(p []byte) (int, error) {
 func (s *limitedSocket) Write(p []byte) (int, error) {
 	last := s.answered.Load()
 	answers := last != nil && host.Steady().Sub(*last) < answerLife
-	if first := !s.used.Swap(true); (answers || s.limits.allowUnanswered(first)) && s.limits.all.Allow() {
+	if first := !s.used.Swap(true); (answers || s.limits.allowUnanswered(first) && s.knock()) && s.limits.all.Allow() {
 		s.Conn.Write(p)
 	}
 	return len(p), nil
+}
+
+func (s *limitedSocket) knock() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), knockWait)
+	defer cancel()
+	if s.knocks.Take(ctx) != nil {
+		return false
+	}
+	s.knocked.Add(1)
+	return true
 }

@@ -34,6 +34,9 @@ type Calls struct {
 func (m *Calls) Code(c *wire.Codec) {
 	c.U64(&m.Last)
 	wire.List(c, &m.Waiting, MaxCalls)
+	for i := 0; i < len(m.Waiting) && c.More(); i++ {
+		c.Bytes(&m.Waiting[i].Call.Pass, message.MaxShownPass)
+	}
 }
 
 // A NumberedCall has the number that its gateway gave it.
@@ -44,7 +47,7 @@ type NumberedCall struct {
 
 func (m *NumberedCall) Code(c *wire.Codec) {
 	c.U64(&m.Number)
-	m.Call.Code(c)
+	m.Call.CodeHead(c)
 }
 
 // A NumberedReceipt answers the call that has its number.
