@@ -3,7 +3,8 @@
 // one dies or is blocked; open connections survive the move, unless their portal restarts or two minutes pass.
 //
 // It trusts its Store, and the link or network file to name the right network.
-// It verifies everything else, and does not depend on the device's clock.
+// It verifies everything else, and does not depend on the device's clock, with one exception.
+// Until it has heard the network's time, it refuses a front's certificate that has expired by the device's date.
 package client
 
 import (

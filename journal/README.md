@@ -347,6 +347,7 @@ Read these first.
 - [2281](2281-a-second-way-to-the-same-relay.md) A client tries a second way to the same relay before it pays. *Only by agreement since [4252](bugs/4252-no-dial-without-tls.md)*.
 - [2282](2282-only-an-answer-is-progress.md) A block in one direction was noticed late, or never.
 - [3371](3371-a-bad-line-is-no-reason-to-drop-tls.md) Loss, or a proxy's early "connected", no longer brings a dial without TLS (most of bug 2442). *Superseded by [4252](bugs/4252-no-dial-without-tls.md)*.
+- [5560](5560-counting-calls-by-a-pass.md) A refused call comes again with a pass, and a relay's sessions share one supply of unanswered attempts.
 
 ## Overload and quotas
 

@@ -77,6 +77,7 @@ type Flight struct {
 	Route
 	Timestamp time.Time // see [ReplayFilter]
 	Shape     Shape     // of the traffic both ways
+	Now       time.Time // the dialer's best guess, by which a certificate is judged; zero means the date
 
 	// First is the stream's first bytes, at most MaxFirst. They have no forward
 	// secrecy, and others who hold the secret may be able to read them.

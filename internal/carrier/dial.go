@@ -64,6 +64,9 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 		Route: route, Timestamp: d.Timestamp(route.Seen), Shape: shape, First: first,
 		Sent: d.Sent, Answered: d.Answered, Advanced: d.Advanced, HeedICMPAfter: d.HeedICMPAfter, Uncut: d.Uncut, Patience: d.Patience, Thinned: d.Thinned,
 	}
+	if d.Now != nil {
+		flight.Now = d.Now()
+	}
 	flight.redate = func() time.Time { return d.timestampOnceConnected(route.Seen) }
 	return c.Dial(ctx, d.Sockets, flight)
 }

@@ -163,9 +163,14 @@ func (c *Client) lacks(front record.Gateway) bool {
 	return !slices.ContainsFunc(c.fronts, func(f record.Gateway) bool { return f.AsFront() == front })
 }
 
-// SetPassed gives a time that has certainly come, or zero. A front's certificate may then have expired by this
-// machine's date, if not by that time: see [browser.Trusting]. Until it is called the date is believed.
+// SetPassed gives a time that has certainly come, or zero: see [browser.Trusting]. Until it is called the date is believed.
 func (c *Client) SetPassed(t time.Time) { c.passed.Store(&t) }
+
+// SetTime is SetPassed for a server, which has the network's time.
+func (c *Client) SetTime(t time.Time) {
+	c.SetPassed(t)
+	c.experience.SetClock(func() time.Time { return t })
+}
 
 // SetFreezes is [Experience.SetFreezes].
 func (c *Client) SetFreezes(freezes bool) { c.experience.SetFreezes(freezes) }

@@ -232,7 +232,7 @@ var errWrongKey = errors.New("the server does not hold the key that the network 
 
 func (c *Client) tlsConfig(front record.Gateway) *utls.Config {
 	if front.Pin == [32]byte{} {
-		return browser.Trusting(front.ServerName(), nil, *cmp.Or(c.passed.Load(), new(time.Now())))
+		return browser.Trusting(front.ServerName(), nil, *cmp.Or(c.passed.Load(), new(time.Now())), c.experience.now())
 	}
 	return &utls.Config{ServerName: front.ServerName(), InsecureSkipVerify: true, VerifyConnection: func(s utls.ConnectionState) error {
 		if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != front.Pin {

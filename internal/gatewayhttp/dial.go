@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/browser"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/schedule"
@@ -141,6 +142,8 @@ func faultOf(way schedule.Way, err error, reached bool) schedule.Fault {
 		return schedule.NoConnection
 	case isBusyAlert(err) && way.Front.Pin != record.Hash{}: // Only our own servers mean that by it, and they have pins.
 		return schedule.Overloaded
+	case errors.Is(err, browser.ErrDate):
+		return schedule.Expired
 	case errors.Is(err, errWrongKey), errors.As(err, new(x509.HostnameError)), errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.CertificateInvalidError)):
 		return schedule.Impostor
 	case errors.Is(err, line.ErrStalled):

@@ -26,6 +26,7 @@ func (e *Experience) HasWorked(front record.Gateway) (worked bool) {
 
 func (e *Experience) examine(ctx context.Context, way schedule.Way, dial Dialer, passed time.Time) schedule.Fault {
 	fresh := NewExperience(nil, e.lookup, nil)
+	fresh.SetClock(e.now)
 	c := newClient(way.Front, dial, fresh, plain)
 	defer c.Close()
 	c.SetPassed(passed)

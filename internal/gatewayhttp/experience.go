@@ -22,6 +22,7 @@ type Experience struct {
 	lookup   Lookup
 	changed  func()
 	meter    atomic.Pointer[line.Meter]
+	clock    atomic.Pointer[func() time.Time]
 	resolver atomic.Int32 // the public one that answered last
 	showings showings
 
@@ -43,6 +44,16 @@ func NewExperience(worked []record.Hash, lookup Lookup, changed func()) *Experie
 
 // SetMeter gives the line's meter, which knows whether this machine is short of processors.
 func (e *Experience) SetMeter(m *line.Meter) { e.meter.Store(m) }
+
+// SetClock gives the network's time, for judging fronts' certificates. Without it the date decides.
+func (e *Experience) SetClock(now func() time.Time) { e.clock.Store(&now) }
+
+func (e *Experience) now() time.Time {
+	if now := e.clock.Load(); now != nil {
+		return (*now)()
+	}
+	return time.Now()
+}
 
 func (e *Experience) slack() time.Duration {
 	if m := e.meter.Load(); m != nil {

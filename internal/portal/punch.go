@@ -106,7 +106,7 @@ type collector struct {
 func (c collector) Collect(ctx context.Context, q *control.Collect) (*control.Calls, error) {
 	p, waiting := c.portal, new(control.Calls)
 	if p.clock.IsSet() {
-		c.SetPassed(p.clock.Span().Earliest)
+		c.SetTime(p.clock.Span().Earliest)
 	}
 	q.Gateway = c.gateway
 	reply, err := c.Ask(ctx, control.Sign(p.Network.ID(), p.signer, p.clock.Now(), q))

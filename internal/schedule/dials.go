@@ -140,7 +140,7 @@ func (s *Scheduler) Connected(t *Trial, now time.Time) (failed, late []Way) {
 	t.ended, t.Dial.Target.turns = now, 0
 	for _, o := range t.Dial.trials {
 		switch {
-		case o.Way.IsLookup() || s.slack > 0 && o.fault <= Silent:
+		case o.Way.IsLookup() || o.fault == Expired || s.slack > 0 && o.fault <= Silent:
 		case o.fault != NoFault && o.fault != Overloaded:
 			failed = append(failed, o.Way)
 		case o.isOpen() && o.began.Before(t.began):

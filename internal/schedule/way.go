@@ -109,8 +109,9 @@ const (
 	NoName
 	NoConnection
 	Impostor
-	Silent // TCP has connected, and TLS gets no answer
-	Cut    // the same, and the connection is reset or closed
+	Silent  // TCP has connected, and TLS gets no answer
+	Cut     // the same, and the connection is reset or closed
+	Expired // its certificate has, by a date that nothing confirms
 	NotPassedOn
 	Overloaded
 
@@ -128,6 +129,7 @@ func (f Fault) String() string {
 		Impostor:     "something else answers in its place, so DNS is poisoned, or this network intercepts connections or wants a login",
 		Silent:       "it takes connections but has not answered yet, so it or this machine may be busy, or its name blocked",
 		Cut:          "connections are cut as they begin, so its name is blocked or its server is overloaded",
+		Expired:      "this device's date is ahead, or the server's certificate has expired: check the date",
 		NotPassedOn:  "the front answers, but the gateway behind it does not",
 		Overloaded:   "it says that it is busy",
 		CutBeside:    "connections fail as they begin, as did another name's at the same address, so one blocked name may be spoiling both, or the server is overloaded",

@@ -1,11 +1,15 @@
 # 1406: Expired certificates
 
-An independent model's review of the journal and guides found it. A certificate that expired after the program and the link were made is accepted for a front or a `web` relay.
+**Found** by an independent model's review of the journal and guides. A certificate that expired after the program and the link were made was accepted for a front or a `web` relay. An impostor with its key gained the client's address and first request.
 
-**Open.** The client allows for a clock that is fast. To a newcomer, a fast clock with a good certificate looks like a right clock with an expired one, and the council's time comes only through that connection. Refusing would shut out everyone whose date is ahead. What the impostor gains is the client's address and its first request; it can forge no answer. A signed time from elsewhere would tell the two apart where the censor lets it pass, so this is not listed as a limit. None was built: a server of such times is one more thing that marks a client, and an impostor on the path would block it.
+**Cause.** The client allowed for a date that is fast. To a newcomer, a fast date with a good certificate looks like a right date with an expired one, and the council's time comes only through that connection.
 
-To prefer fronts whose certificates are good by the clock was rejected likewise, since that impostor can block those. A running client already judges by the council's time once it has heard that. So the choice is between this bug and shutting out people whose date is ahead.
+**First left open,** since refusing shuts out people whose date is ahead. A signed time from elsewhere would mark the client, and an impostor on the path would block it, as it would any fronts whose certificates are good.
 
-**Tried.** Refusing whatever has expired by the machine's date passed the marked test. It shut out the newcomer of `TestAnExpiredFrontIsRefusedByThoseWhoKnowTheDate`, and both cases of a fast date in `TestACertificateIsRefusedForItsDatesOnlyIfItIsKnownToHaveExpired`, so it was not kept.
+**Fix.** The hole outranks that wait. The date decides, unless the client has the network's time, which outlasts a restart and not a reboot. That can only excuse a fast date, since one portal can set it, and could otherwise cut a client off from every front. A slow date still works.
 
-**Test.** `TestACertificateThatHasExpiredSinceTheLinkWasMadeIsRefused`.
+If the chain would have passed before, the fault is "this device's date is ahead", in `status` and `doctor`. It is not reported against the front. A border's own expired certificate does not bring that advice.
+
+**Cost.** Someone whose date is past the end of every front's certificate must set it, unless a gateway is pinned or their relay tells them the time. Their browser refuses those sites too.
+
+**Tests.** `TestACertificateThatHasExpiredSinceTheLinkWasMadeIsRefused`. Three tests demanded the old rule, and now demand this one: `TestAnExpiredFrontIsRefused`, `TestACertificateIsJudgedByTheNetworksTimeOrElseByTheDate` and `TestTheSitesCertificateIsJudgedByTheNetworksTimeOrElseByTheDate`.

@@ -15,16 +15,19 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/browser"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/schedule"
 )
 
 // expired is its own authority. A process reads the system's authorities only once.
@@ -35,7 +38,7 @@ var expired = sync.OnceValue(func() tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: c}
 })
 
-func TestAnExpiredFrontIsRefusedByThoseWhoKnowTheDate(t *testing.T) {
+func TestAnExpiredFrontIsRefused(t *testing.T) {
 	roots := filepath.Join(t.TempDir(), "roots.pem")
 	os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: expired().Certificate[0]}), 0o600)
 	t.Setenv("SSL_CERT_FILE", roots)
@@ -56,15 +59,26 @@ func TestAnExpiredFrontIsRefusedByThoseWhoKnowTheDate(t *testing.T) {
 
 	newcomer := NewGateways(line.NewMeter(dial), nil, fronted)
 	defer newcomer.Close()
-	if err := newcomer.pathsTo(1, false)[0].Connect(t.Context()); err != nil {
-		t.Fatalf("a newcomer, whose date may be fast: %v", err)
+	if err := newcomer.pathsTo(1, false)[0].Connect(t.Context()); !errors.Is(err, browser.ErrDate) {
+		t.Fatalf("a newcomer, whose date may be fast, gets %v", err)
+	}
+	var faults []string
+	if newcomer.examine(t.Context(), func(f Finding) { faults = append(faults, f.Fault) }); !slices.Contains(faults, schedule.Expired.String()) {
+		t.Errorf("the doctor says %q", faults)
+	}
+	fast := new(host.Host).NewClock()
+	fast.Set(expired().Leaf.NotAfter.Add(-time.Hour))
+	told := newGateways(line.NewMeter(dial), Config{Clock: fast}, fixed(fronted))
+	defer told.Close()
+	if err := told.pathsTo(1, false)[0].Connect(t.Context()); err != nil {
+		t.Fatalf("someone who knows that their date is fast: %v", err)
 	}
 
 	for _, made := range []time.Time{time.Now(), time.Now().AddDate(0, 0, -3)} {
 		link, _ := record.ParseLink(record.Link{Gateways: fronted}.Dated(made).String())
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		Bootstrap(ctx, Config{Host: new(host.Host), Clock: new(host.Host).NewClock()}, link)
-		if cancel(); asked.Swap(false) != made.Before(expired().Leaf.NotAfter) {
+		if cancel(); asked.Load() {
 			t.Errorf("a newcomer misjudged the front, with a link of %v", made)
 		}
 	}

@@ -130,6 +130,9 @@ func newGateways(meter *line.Meter, cfg Config, list func() []listing) *Gateways
 	g := &Gateways{line: meter, tunnel: cfg.Tunnel, dns: cfg.DNS, list: list, routes: map[string]*route{}, noted: host.Steady()}
 	g.experience, g.censored = cmp.Or(cfg.Experience, new(gatewayhttp.Experience)), cfg.Experience != nil
 	g.experience.SetMeter(meter)
+	if cfg.Clock != nil {
+		g.experience.SetClock(cfg.Clock.Now)
+	}
 	g.report.Store(new(report))
 	g.setRoutes(list())
 	return g

@@ -7,11 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
+	utls "github.com/refraction-networking/utls"
 )
 
 func TestACertificateThatHasExpiredSinceTheLinkWasMadeIsRefused(t *testing.T) {
-	knownbug.Open(t, 1406, "was accepted")
 	day := func(n int) time.Time { return time.Now().AddDate(0, 0, n) }
 	public, key, _ := ed25519.GenerateKey(nil)
 	c := &x509.Certificate{DNSNames: []string{"site.example"}, NotBefore: day(-90), NotAfter: day(-10)}
@@ -21,7 +20,8 @@ func TestACertificateThatHasExpiredSinceTheLinkWasMadeIsRefused(t *testing.T) {
 	}
 	c, _ = x509.ParseCertificate(der)
 	roots := x509.NewCertPool()
-	if roots.AddCert(c); verify([]*x509.Certificate{c}, "site.example", roots, day(-30)) == nil {
-		t.Error("it was accepted")
+	roots.AddCert(c)
+	if err := Trusting("site.example", roots, day(-30), day(0)).VerifyConnection(utls.ConnectionState{PeerCertificates: []*x509.Certificate{c}}); err != ErrDate {
+		t.Error("checking it gave", err)
 	}
 }

@@ -39,14 +39,23 @@ var written = func() time.Time {
 	return later(commit, time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
 }()
 
-// Trusting returns a configuration that checks a server's name and chain as a browser does, except
-// that this machine's date may be wrong. The chain must be valid by that date, or at some time
-// after passed, which the caller knows to have come and may be zero. Nil roots are the system's.
+// ErrDate means that a certificate has expired by this machine's date, and may not have in truth.
+var ErrDate = errors.New("this device's date is ahead, or the server's certificate has expired: check the date")
+
+// Trusting returns a configuration that checks a server's name and chain as a browser does, except that this machine's
+// date may be behind, or known to be ahead. Now is the network's time if the caller has that, and otherwise the date.
+// Passed is known to have come, and may be zero. Nil roots are the system's.
 //
-// So the key of a certificate that has expired since passed is enough to pose as the server.
-func Trusting(name string, roots *x509.CertPool, passed time.Time) *utls.Config {
+// The chain must be valid by the date, or at some time after both of those. Now counts only up to the
+// date, since one portal can set it. So a caller that has only a date which is far ahead gets [ErrDate].
+func Trusting(name string, roots *x509.CertPool, passed, now time.Time) *utls.Config {
+	passed, now = later(passed, written), slices.MinFunc([]time.Time{now, time.Now()}, time.Time.Compare)
 	return &utls.Config{ServerName: name, InsecureSkipVerify: true, VerifyConnection: func(s utls.ConnectionState) error {
-		return verify(s.PeerCertificates, name, roots, later(passed, written))
+		err := verify(s.PeerCertificates, name, roots, later(passed, now))
+		if err != nil && verify(s.PeerCertificates, name, roots, passed) == nil {
+			return ErrDate
+		}
+		return err
 	}}
 }
 

@@ -12,7 +12,7 @@ import (
 	utls "github.com/refraction-networking/utls"
 )
 
-func TestACertificateIsRefusedForItsDatesOnlyIfItIsKnownToHaveExpired(t *testing.T) {
+func TestACertificateIsJudgedByTheNetworksTimeOrElseByTheDate(t *testing.T) {
 	day := func(n int) time.Time { return time.Now().AddDate(0, 0, n) }
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	issue := func(name string, parent *x509.Certificate, from, until time.Time) *x509.Certificate {
@@ -38,26 +38,28 @@ func TestACertificateIsRefusedForItsDatesOnlyIfItIsKnownToHaveExpired(t *testing
 		return []*x509.Certificate{issue("site.example", authority, from, until), authority}
 	}
 	for _, c := range []struct {
-		what, name string
-		chain      []*x509.Certificate
-		passed     time.Time
-		ok         bool
+		what, name  string
+		chain       []*x509.Certificate
+		passed, now time.Time
+		ok          bool
 	}{
-		{"a right date", "site.example", chain(old, day(-1), day(1)), never, true},
-		{"a right date, and a false word of the time", "site.example", chain(old, day(-1), day(1)), day(99), true},
-		{"a slow date", "site.example", chain(old, day(10), day(99)), never, true},
-		{"a slow date, and a newer authority", "site.example", chain(day(20), day(10), day(99)), never, true},
-		{"a fast date", "site.example", chain(old, old, day(-10)), never, true},
-		{"a fast date, with the time known", "site.example", chain(old, old, day(-10)), day(-11), true},
-		{"known to have expired", "site.example", chain(old, old, day(-10)), day(-9), false},
-		{"expired before this program", "site.example", chain(old, old, written.Add(-time.Hour)), never, false},
-		{"expired before its authority began", "site.example", chain(day(20), day(1), day(10)), never, false},
-		{"another name", "other.example", chain(old, day(10), day(99)), never, false},
-		{"no name", "", chain(old, day(-1), day(1)), never, false},
-		{"an unknown authority", "site.example", []*x509.Certificate{issue("site.example", nil, day(10), day(99))}, never, false},
-		{"no certificate", "site.example", nil, never, false},
+		{"a right date", "site.example", chain(old, day(-1), day(1)), never, day(0), true},
+		{"a right date, and a false word of the time", "site.example", chain(old, day(-1), day(1)), day(99), day(0), true},
+		{"a slow date", "site.example", chain(old, day(10), day(99)), never, day(0), true},
+		{"a slow date, and a newer authority", "site.example", chain(day(20), day(10), day(99)), never, day(0), true},
+		{"a fast date", "site.example", chain(old, old, day(-10)), day(-11), day(0), false},
+		{"a fast date, with the time known", "site.example", chain(old, old, day(-10)), never, day(-11), true},
+		{"a portal's word that the date is fast", "site.example", chain(old, old, day(-10)), day(-9), day(-11), false},
+		{"a slow date, and a portal's word that it is slower", "site.example", chain(old, day(10), day(99)), never, day(200), true},
+		{"known to have expired", "site.example", chain(old, old, day(-10)), day(-9), day(0), false},
+		{"expired before this program", "site.example", chain(old, old, written.Add(-time.Hour)), never, day(0), false},
+		{"expired before its authority began", "site.example", chain(day(20), day(1), day(10)), never, day(0), false},
+		{"another name", "other.example", chain(old, day(10), day(99)), never, day(0), false},
+		{"no name", "", chain(old, day(-1), day(1)), never, day(0), false},
+		{"an unknown authority", "site.example", []*x509.Certificate{issue("site.example", nil, day(10), day(99))}, never, day(0), false},
+		{"no certificate", "site.example", nil, never, day(0), false},
 	} {
-		if err := Trusting(c.name, roots, c.passed).VerifyConnection(utls.ConnectionState{PeerCertificates: c.chain}); (err == nil) != c.ok {
+		if err := Trusting(c.name, roots, c.passed, c.now).VerifyConnection(utls.ConnectionState{PeerCertificates: c.chain}); (err == nil) != c.ok {
 			t.Errorf("%s: %v", c.what, err)
 		}
 	}

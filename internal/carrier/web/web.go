@@ -13,6 +13,7 @@ package web
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha1"
@@ -93,7 +94,7 @@ func (c Carrier) upgrade(ctx context.Context, raw net.Conn, flight carrier.Fligh
 	}
 	// A timestamp that has not passed is of no use anyway, since the relay ignores the flight.
 	passed := slices.MaxFunc([]time.Time{flight.Seen, flight.Timestamp}, time.Time.Compare)
-	secured, err := browser.Handshake(ctx, raw, browser.Trusting(flight.Name, c.Roots, passed), browser.WebSocket)
+	secured, err := browser.Handshake(ctx, raw, browser.Trusting(flight.Name, c.Roots, passed, cmp.Or(flight.Now, time.Now())), browser.WebSocket)
 	if err != nil {
 		return nil, err
 	}

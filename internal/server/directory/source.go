@@ -371,7 +371,7 @@ func (s *Source) TellTime(c *gatewayhttp.Client) {
 			continue
 		}
 		if span := clock.Span(); span.Known() {
-			c.SetPassed(span.Earliest)
+			c.SetTime(span.Earliest)
 			return
 		}
 	}
