@@ -14,4 +14,6 @@ Probing for a translator was rejected. One that leads only inside answers no pro
 
 **Tried.** Ignoring the suffix for good passed the marked test. It also refused 5,285 of 100,000 random addresses in one /32, and plain ones such as 2001:db8:a01:2::1, so it was not kept.
 
-**Tests.** `TestAnUnannouncedTranslatorLeadsToNoPrivateAddress`, `TestAFailedQuestionLeadsToNoPrivateAddress`. `TestASuffixHidesNoPrivateAddress` is marked.
+**Second fix,** in part. The suffix is ignored for good within the /29 of the egress, since a translator that leads to the operator's network takes its prefix from the operator's provider. By that count, one in twenty of that provider's random addresses is refused, and such a site is reached over IPv4. The ingress's block is left out, or a client could find it by the refusals. A prefix from another block, and a forwarded address, stay open.
+
+**Tests.** `TestAnUnannouncedTranslatorLeadsToNoPrivateAddress`, `TestAFailedQuestionLeadsToNoPrivateAddress`, `TestASuffixHidesNoPrivateAddress`. `TestNorDoesOneInAnotherProvidersBlock` is marked.

@@ -56,6 +56,7 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 type Exit struct {
 	policy        Policy
 	own           []netip.Prefix
+	sources       []netip.Prefix                 // those of own that sites may see
 	machine       func(netip.Addr) (bool, error) // whether an address reaches it now
 	ingress       map[netip.AddrPort]string      // where the ingress listens, by each address at which a stranger finds it
 	isGateway     func(target string) bool
@@ -103,6 +104,9 @@ func New(cfg Config) *Exit {
 		policy: cfg.Policy, own: append(own, just(cfg.Egress), just(cfg.OtherEgress)), machine: reachesMachine, isGateway: cfg.IsGateway,
 		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
 		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, names: &names.silence, first: egressOf(cfg.Host),
+	}
+	if e.sources = []netip.Prefix{just(cfg.Egress), just(cfg.OtherEgress)}; !cfg.Egress.IsValid() || cfg.Egress == cfg.Ingress.Addr() {
+		e.sources = e.own // The ingress is then no secret.
 	}
 	var other *egress
 	switch {
@@ -200,7 +204,7 @@ func (e *Exit) reach(ctx context.Context, target string, connect func(context.Co
 func (e *Exit) allowed(ips []netip.Addr, port uint16) (addrs []netip.AddrPort, _ error) {
 	for _, ip := range ips {
 		addr := netip.AddrPortFrom(e.plain(ip), port)
-		public := host.IsPublic(addr.Addr()) && !mayLeadInside(addr.Addr(), e.nat64.areAnnounced())
+		public := host.IsPublic(addr.Addr()) && !e.mayLeadInside(addr.Addr())
 		if (public || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
 			addrs = append(addrs, addr)
 		}

@@ -76,18 +76,23 @@ func (e *Exit) plain(ip netip.Addr) netip.Addr {
 	return ip
 }
 
-// mayLeadInside reports whether ip looks like a private IPv4 address behind a translator that is not known. Real sites'
-// addresses can look so by chance, so once the name server has answered, only the exact forms of RFC 6052 count.
-func mayLeadInside(ip netip.Addr, announced bool) bool {
-	b := ip.As16()
-	if !ip.Is6() || announced && b[8] != 0 {
+// providerBits is the length of the blocks of IPv6 that providers are given, at their largest but for a few.
+const providerBits = 29
+
+// mayLeadInside reports whether ip looks like a private IPv4 address behind a translator that is not known. That may ignore the
+// bytes that should be zero, but so do one in twenty of real sites' addresses. So once the name server has answered, only the exact
+// forms of RFC 6052 count, except in the blocks that the exit dials from. A translator elsewhere leads to another's network.
+func (e *Exit) mayLeadInside(ip netip.Addr) bool {
+	block, _ := ip.Prefix(providerBits)
+	b, onlyExact := ip.As16(), e.nat64.areAnnounced() && !slices.ContainsFunc(e.sources, block.Overlaps)
+	if !ip.Is6() || onlyExact && b[8] != 0 {
 		return false
 	}
 	rest := slices.Delete(b[:], 8, 9)
 	return slices.ContainsFunc([]int{4, 5, 6, 7, 8, 11}, func(at int) bool {
 		inner, exact := netip.AddrFrom4([4]byte(rest[at:])), len(bytes.Trim(rest[at+4:], "\x00")) == 0
 		// Many sites' addresses have bytes that read as 0/8, 224/3 or 10.0.0.0, and those lead to no machine.
-		return (exact || !announced) && inner.As4() != [4]byte{10} && 0 < rest[at] && rest[at] < 224 && !host.IsPublic(inner)
+		return (exact || !onlyExact) && inner.As4() != [4]byte{10} && 0 < rest[at] && rest[at] < 224 && !host.IsPublic(inner)
 	})
 }
 

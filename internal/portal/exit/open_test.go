@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -57,6 +58,16 @@ func TestAFailedQuestionLeadsToNoPrivateAddress(t *testing.T) {
 }
 
 func TestASuffixHidesNoPrivateAddress(t *testing.T) {
+	for egress, reached := range map[string]bool{"2001:db8:77::2": false, "2001:db0::2": true} {
+		if got := dialled(t, withASuffix, func(e *Exit) {
+			e.sources = New(Config{Egress: netip.MustParseAddr(egress), Host: new(host.Host)}).sources
+		}); (got != "") != reached {
+			t.Errorf("from %s it dialled %q", egress, got)
+		}
+	}
+}
+
+func TestNorDoesOneInAnotherProvidersBlock(t *testing.T) {
 	knownbug.Open(t, 1409, "it dialled")
 	if got := dialled(t, withASuffix, func(*Exit) {}); got != "" {
 		t.Error("it dialled", got)
