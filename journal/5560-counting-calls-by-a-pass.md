@@ -44,7 +44,7 @@ All on the fake clock, but for the last row.
 | a launch while a member uses up that person's holes | no receipt | a relay in 0.63 to 0.77 s |
 | 300 people in 40 networks dial a blocked relay six times, or arrive at once, with no passes | | none is refused |
 | one puzzle's datagrams to scattered strangers, after the first 2,048 | 100 a second | 11 |
-| 100 streams that keep connecting to a silent address, in 10 s | 12,441 packets | 1,937, in at most 1,100 attempts |
+| packets in 10 s from 100 streams that keep connecting to a silent address, once what was saved up is spent | 12,441 | 1,937 |
 | a page of 30 hosts, 3 of them dead, beside one flooding session at the same address; beside 20 | | 0.3 s; 2.2 s |
 | checking a pass, on a busy core | | 0.41 ms |
 

@@ -82,9 +82,10 @@ func TestAClientCannotHaveThePortalFloodASilentAddress(t *testing.T) {
 			return memnet.Fault{Drop: true}
 		})
 		p := w.People[0]
-		ctx, cancel := context.WithTimeout(context.Background(), 2*seconds*time.Second)
-		defer cancel()
+		ctx, cancel := context.WithCancel(context.Background())
 		var flood sync.WaitGroup
+		defer flood.Wait()
+		defer cancel()
 		for range streams {
 			flood.Go(func() {
 				for ctx.Err() == nil {
@@ -95,10 +96,11 @@ func TestAClientCannotHaveThePortalFloodASilentAddress(t *testing.T) {
 				}
 			})
 		}
+		// A relay saves up 4,096, and gains 100 a second while those are spent.
+		took := w.Await("a flood", time.Minute, func() bool { return attempts.Load() > 4096 })
+		before, saved := attempts.Load(), int64(100*took.Seconds())
 		time.Sleep(seconds * time.Second)
-		before := attempts.Load()
-		flood.Wait()
-		if sent := attempts.Load() - before; before < 1000 || sent > 110*seconds {
+		if sent := attempts.Load() - before; sent > saved+110*seconds {
 			w.T.Errorf("it met %d attempts, and then %d in %d s", before, sent, seconds)
 		}
 	})
