@@ -30,6 +30,7 @@ type options struct {
 	within      time.Duration
 	seed        uint64 // of the tests on the fake clock
 	repeat      int
+	cores       int
 }
 
 func main() {
@@ -42,6 +43,7 @@ func main() {
 	flag.DurationVar(&o.within, "within", 30*time.Minute, "take as much of the timed suite's rotation as ends within this `TIME`")
 	flag.Uint64Var(&o.seed, "seed", 0, "the `NUMBER` that decides the gate's tests on the fake clock (default one that follows from the tree's Go files)")
 	flag.IntVar(&o.repeat, "repeat", 1, "run each job `N` times, with that seed and those after it")
+	flag.IntVar(&o.cores, "cores", runtime.NumCPU(), "share a pool of `N` cores among the jobs; more than the machine has runs more at once, and risks void runs")
 	flag.Usage = func() {
 		log.Print("usage: .ci/run|.ci/timed [FLAG...] [STAGE...]")
 		flag.PrintDefaults()
@@ -99,7 +101,7 @@ func run(o options) (ok bool) {
 			log.Printf("what the tests left behind is in %s", scratch)
 		}
 	}()
-	p := newPlan(work, runtime.NumCPU(), must(readPackages(".")))
+	p := newPlan(work, max(1, o.cores), must(readPackages(".")))
 	if !o.timed {
 		o.seed = cmp.Or(o.seed, must(seedOf(".")))
 		p.seed()
