@@ -19,7 +19,9 @@ func (j *judge) measureRetired() {
 	}
 	for id, hm := range j.homes {
 		for _, t := range hm.tenants {
-			if (hm.clients > 0 || joined[id]) && statuses[t.who].Reserve && !j.hostile[t.who] && j.sound(t.who, end) {
+			// A run goes on after its end for those who still wait, and seats spares for them.
+			hadUsers := (hm.clients > 0 || joined[id]) && t.since.Before(end)
+			if hadUsers && statuses[t.who].Reserve && !j.hostile[t.who] && j.sound(t.who, end) {
 				retired[t.who] = true
 			}
 		}

@@ -51,7 +51,8 @@ func TestEveryRelayThatHadUsersCanCountAsRetired(t *testing.T) {
 		spoil func(*story)
 		want  report.Number
 	}{
-		"a successor": {func(s *story) { s.Add(s.lookup(0, 20, spare)) }, 1},
+		"a successor":                                    {func(s *story) { s.Add(s.lookup(0, 20, spare)) }, 1},
+		"a spare that was seated after the end":          {func(s *story) { s.Add(s.lookup(0, 10_000, spare)) }, 0},
 		"the relay of a home that was opened in the run": {func(s *story) { s.Add(s.lookup(newHome, 20, spare)) }, 1},
 		"that of an open home that somebody joined": {func(s *story) {
 			s.Add(history.Home{ID: newHome, Secret: new(seed(newHome))[:], Relay: relay(spare)})
