@@ -391,6 +391,7 @@ Read these first.
 - [5140](5140-choosing-hosts.md) The rule by which the whole country's hosts are chosen, and what its rehearsals showed.
 - [5144](5144-the-country-on-revision-5.md) The whole country on revision 5: void, with 99.95% back in 8 s and 90% on a relay in 15; what each change gained, and what stands in the way.
 - [5146](5146-a-second-reading-of-the-speed-work.md) A second reading of the speed work's tests, and of three new limits that were not limits.
+- [5440](5440-what-the-country-left-untraced.md) What the country's run left untraced: a killed portal, a fault of the checker, and a home that kept taking movers.
 - [5142](5142-a-second-reading-of-the-tests.md) A second reading of the tests that changed in revision 5: thirteen were looser.
 - [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
 - [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.

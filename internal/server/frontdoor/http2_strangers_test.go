@@ -2,6 +2,7 @@ package frontdoor
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -155,6 +157,29 @@ func overPipe(t *testing.T, places int64) (near net.Conn, d *door, o *origin, en
 	go d.httpServer(t.Context(), true).Serve(handed)
 	handed.hand(secureConn{pace(conn, c), c})
 	return near, d, o, entrance
+}
+
+// Only the reply is counted while it waits for a peer that does not take it.
+func TestARequestsBodyIsDroppedBeforeItsReplyWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, d, _, _ := overPipe(t, 1<<20)
+		kept := make(chan weak.Pointer[byte], 1)
+		d.Parse = func(body []byte) (Job, error) {
+			kept <- weak.Make(&body[0])
+			return func(context.Context) []byte { return bytes.Repeat(body[:1], 100<<10) }, nil
+		}
+		go io.Copy(io.Discard, near)
+		io.WriteString(near, http2.ClientPreface)
+		w := http2.NewFramer(near, nil)
+		w.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+		begin(w, 1)
+		w.WriteData(1, true, bytes.Repeat([]byte{1}, 1000))
+		body := <-kept
+		synctest.Wait()
+		if runtime.GC(); body.Value() != nil {
+			t.Error("it is kept")
+		}
+	})
 }
 
 // Bug 2781: the peer stops reading its socket, and goes on asking.
