@@ -3,6 +3,7 @@ package main
 // Scenarios aimed at what the council forgets: restores, and seats given just before them.
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -54,6 +55,16 @@ func (w *world) runRestore(copied *member, operators []*member, all, flags []str
 func pruneLog(data string) {
 	for _, file := range must(filepath.Glob(filepath.Join(data, "blocks", "*", "*"))) {
 		os.Remove(file)
+	}
+}
+
+// awaitListening gives a server that has just been started ten seconds to open its port.
+func awaitListening(m *member) {
+	for end := time.Now().Add(10 * sec); time.Now().Before(end); time.Sleep(sec / 20) {
+		if conn, err := net.DialTimeout("tcp", m.addr, sec); err == nil {
+			conn.Close()
+			return
+		}
 	}
 }
 
@@ -129,6 +140,7 @@ func whole(w *world) {
 		}
 		if flags != nil {
 			w.fault(w.roles["gateway"][0], "kill-empty", sec)
+			awaitListening(w.roles["gateway"][0]) // A restore that cannot hear it rightly refuses.
 		}
 		w.runRestore(council[0], council[:w.quorum], nil, flags)
 		up()
