@@ -135,7 +135,7 @@ func TestAuditAGatewayThatNobodyReaches(t *testing.T) {
 		}
 		_, port, _ := strings.Cut(gateway[0].addr, ":")
 		end, open := s.mark("deaf", gateway), s.filter("ip saddr != "+addresses(council[0])+" ip daddr "+addresses(gateway...)+" tcp dport "+port+" drop")
-		s.expect("D45 /healthz says what is wrong", within(45*sec, says("its members have not reached")), "%s", gateway[0].health())
+		s.expect("D45 /healthz says what is wrong", within(45*sec, says("members are running, but have not reached")), "%s", gateway[0].health())
 		during(0, open, end)
 		s.expect("U1 every server is healthy again", s.allHealthy(60*sec, gateway), "%s", gateway[0].health())
 		for _, stopped := range [][]*proc{council[:2], council} {
