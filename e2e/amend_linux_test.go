@@ -64,7 +64,7 @@ func fingerprint(t *testing.T, m *member) string {
 }
 
 func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	n := startDemo(t, "--epoch", "20s")
 	id, relay, link, sitting := n.wallet().Identity, n.relay(), n.link(), n.all("council")
 	firstWallet := read(t, n.client.Dir, "data", "wallet")

@@ -16,7 +16,7 @@ import (
 // The guide's only advice for one server is to "back up the whole directory while it is stopped". The portal's
 // checkpoint is in that directory too, so when the backup is put back nothing notices, and spent vouchers are good again.
 func TestAOneServerBackupSpendsNoVoucherTwice(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	for name, putBack := range map[string]bool{"control, only restarted": false, "backup put back": true} {
 		t.Run(name, func(t *testing.T) {
 			s := startOneServer(t)
@@ -78,7 +78,7 @@ func TestOneServerGoesOnFromACopyAsItsOperatorSays(t *testing.T) {
 
 // A snapshot of a disk keeps its files' dates of birth, as these folders do by being only renamed.
 func TestASnapshotOfMembersAndPortalsSpendsNoVoucherTwice(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	s := startOneServer(t)
 	s.end(syscall.SIGTERM, s.client)
 	invitation := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", s.client.Dir))))

@@ -73,7 +73,7 @@ func breaks(t *testing.T, what string, conn net.Conn) {
 }
 
 func TestOnlyWhatTheLineNeedsCrossesIt(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	c, link := newWatchedCountry(t)
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
 	c.shell(c.inside, "nft 'table inet other { chain in { type filter hook input priority 10; ct state invalid drop; }; }'")
@@ -131,7 +131,7 @@ const (
 )
 
 func TestAKilledTUNStaysClosedWithoutItsFirewallOrItsRules(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	c, link := newWatchedCountry(t)
 	r, guest := &resident{country: c, name: "client", socks: "127.0.0.1:1080", under: withoutTCX}, c.addGuest()
 	status := func() []byte { return r.run("status", "--dir", filepath.Join(c.dir, r.name)) }

@@ -287,7 +287,7 @@ func (r *resident) kill() {
 }
 
 func TestTheWholeDeviceIsCarriedAndFailsClosed(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	need(t, "chromium")
 	c, link := newWatchedCountry(t)
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}

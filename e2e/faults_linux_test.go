@@ -111,7 +111,7 @@ func TestLookupsNeedAMajorityOfReplicas(t *testing.T) {
 }
 
 func TestEverythingSurvivesKillingEveryone(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	n := startDemo(t)
 	relay, identities := n.relay(), []*clienttest.Identity{n.wallet().Identity}
 	for range 10 {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestABoundClientSendsFromNoOtherAddress(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	sendsFromNoOtherAddress(t, func(*resident) {})
 }
 

@@ -186,7 +186,7 @@ func TestALinkLocalNameServerIsAnsweredFor(t *testing.T) {
 }
 
 func TestABridgedGuestDoesNotPassTheTUN(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	r, guest := newBridgedGuest(t)
 	c := r.country
 	c.curlIn(guest, "2", site4)
@@ -202,7 +202,7 @@ func TestABridgedGuestDoesNotPassTheTUN(t *testing.T) {
 }
 
 func TestNoNameLeaksAfterAKillAndAReload(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	c, link := newWatchedCountry(t)
 	r := &resident{country: c, name: "client", socks: "127.0.0.1:1080"}
 	c.shell(c.border, "ip address add fe80::1/64 dev inside nodad")

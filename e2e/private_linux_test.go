@@ -172,7 +172,7 @@ func TestAPrivateGrantIsOnlyForItsOwnersHome(t *testing.T) {
 // "The keys cannot be replaced, and never change. Copy them once." But "share --revoke" changes one.
 // A private relay is rebuilt at a new address from that copy.
 func TestTheCopyOfTheKeysRevivesNoRevokedLink(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	s := startOneServer(t)
 	private, keys := s.friendsRelay("--private"), filepath.Join(t.TempDir(), "keys.tar")
 	check(t, exec.Command("tar", "-C", private.Dir, "--exclude=data", "--exclude=lock", "-cf", keys, ".").Run())
@@ -194,7 +194,7 @@ func TestTheCopyOfTheKeysRevivesNoRevokedLink(t *testing.T) {
 
 // Hard links keep the very files, as a snapshot of the whole disk does. The relay comes back at a new address.
 func TestASnapshotRevivesNoLinkThatWasRevokedOnline(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	s := startOneServer(t)
 	private, rebuilt := s.friendsRelay("--private"), s.newMember("relay", "listen")
 	revoked := s.share(private)

@@ -14,7 +14,7 @@ import (
 
 // systemd is imitated, in a mount namespace. At a restart the kernel forgets all that it was told, and the enabled units are run.
 func TestAMachineStaysOfflineAfterARestart(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	need(t, "systemd-analyze")
 	c, link := newWatchedCountry(t)
 	r, disk := withSystemd(c)

@@ -90,7 +90,7 @@ func TestOneServersRestoreSignsNoRivalRoster(t *testing.T) {
 
 // Nor does anything there know of an earlier restore from the same backup.
 func TestOneServersSecondRestoreSpendsNoVoucherTwice(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	run := func(t *testing.T, kept bool) {
 		s := startOneServer(t)
 		restore := s.backUpWhole()

@@ -119,7 +119,7 @@ func TestOneServerRunsANetwork(t *testing.T) {
 
 // These are the steps of "Grow it" in the operating guide.
 func TestOneServerGrowsIntoAFullNetworkAndKeepsItsUsers(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	// A new node waits 14 epochs for its first directory.
 	s := startStandalone(t, "HOPSCOTCH_EPOCH=6s", "HOPSCOTCH_NODE_PROBATION=0")
 	first := s.all("council", "gateway", "portal")

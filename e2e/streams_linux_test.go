@@ -28,7 +28,7 @@ var streamSeed = flag.Uint64("stream-seed", 1, "for the transfers and the faults
 
 // A stream delivers exactly the bytes that were sent, or its reader gets an error.
 func TestStreamsAreWholeOrFail(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	n := startDemo(t)
 	n.browse(n.client)
 	ctx, cancel := context.WithCancel(t.Context())

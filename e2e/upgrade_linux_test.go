@@ -65,7 +65,7 @@ func (n *network) awaitSpare() {
 }
 
 func TestAnUpgradeKeepsHomesVouchersInvitationsAndLinks(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	n := startRevision2(t, "--epoch", "1m") // A spare is made within an epoch.
 	portals, private := n.all("portal"), n.newRelay()
 	n.end(syscall.SIGTERM, portals...)

@@ -35,7 +35,7 @@ func TestOneDeadGatewayOrPortalHoldsUpNothing(t *testing.T) {
 
 // Otherwise that portal could hide a rollback. The other is dead, and the gateways cannot save.
 func TestNoHomeIsGivenOnOnePortalsWord(t *testing.T) {
-	tier.Timed(t)
+	tier.Slow(t)
 	n := startDemo(t)
 	other := n.all("portal")[0]
 	n.kill(other)
