@@ -9,7 +9,28 @@ import (
 )
 
 // A client whose disk fails must still be able to move, and a crash must not then lose the home that it has bought.
-// So its voucher's seed follows from the identity that it will leave. This file's methods are called with the lock held.
+// So its voucher's seed follows from the identity that it will leave. But for the first, this file's methods are called with the lock held.
+
+// beginPuzzle saves a new puzzle before any work goes into it. That may be how the client learns that its disk fails,
+// so it then draws the seed again, if it still wants a puzzle.
+func (c *Client) beginPuzzle(effort int, withSeed func(record.Seed) wallet.Puzzle) (p wallet.Puzzle, err error) {
+	draw := func() {
+		p = withSeed(c.drawSeed(effort))
+		c.wallet.Puzzle = new(p)
+	}
+	c.update(draw)
+	c.save()
+	c.update(func() {
+		switch {
+		case c.status.SaveError == "":
+		case c.wantedEffort() == 0:
+			c.wallet.Puzzle, err = nil, errNotWanted
+		default:
+			draw()
+		}
+	})
+	return p, err
+}
 
 // drawSeed returns the seed for a new puzzle of some effort. While the disk works it is random, so that an old copy of the wallet leads to no later home.
 func (c *Client) drawSeed(effort int) record.Seed {

@@ -298,23 +298,22 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 			return *p, nil
 		}
 	}
-	var seed record.Seed
-	c.update(func() { seed = c.drawSeed(multiple) })
-	voucher := roster.Voucher(seed.Signer().Key(), challenge.Number(), effort)
-	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
+	return c.beginPuzzle(multiple, func(seed record.Seed) wallet.Puzzle {
+		voucher := roster.Voucher(seed.Signer().Key(), challenge.Number(), effort)
+		return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}
+	})
 }
 
 // solve finds p's solution within the day's cap, and saves its progress as it goes.
 func (c *Client) solve(ctx context.Context, p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	var saved time.Time
+	saved := time.Now()
 	save := func() {
 		c.update(func() { c.wallet.Puzzle = new(*p) })
 		saved = time.Now()
 		c.save()
 	}
-	save()
 	defer save()
 	c.update(func() { c.puzzleStatus = Status{Phase: machine.Solving} })
 	c.work(ctx, waiting, func(ctx context.Context, worked func() time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -407,6 +408,7 @@ type disk struct {
 	sync.Mutex
 	saved []byte
 	err   error
+	fills func(saving []byte) bool // if set, says which save is the first to fail
 }
 
 func (d *disk) Load() ([]byte, error) {
@@ -418,6 +420,9 @@ func (d *disk) Load() ([]byte, error) {
 func (d *disk) Save(b []byte) error {
 	d.Lock()
 	defer d.Unlock()
+	if d.fills != nil && d.fills(b) {
+		d.err = errors.New("the disk is full")
+	}
 	if d.err == nil {
 		d.saved = b
 	}
