@@ -42,7 +42,16 @@ func redRestore(w *world) {
 	c, portal, taken := w.newClient(), seedOf(w.roles["portal"][0]), false
 	for range 10 {
 		watch := c.asPortal(portal, c.members[0], kindPoll, cat(u64(0), blob(nil), count(0), u8(0), u32(0), u64(0)))
+		spoilt := slices.Clone(watch)
+		spoilt[len(spoilt)-1] ^= 1
+		controls := c.askAll(kindPoll, func(int) []byte { return spoilt })
 		answers := c.askAll(kindPoll, func(int) []byte { return watch })
+		for i, a := range answers {
+			// A member that takes it sends blocks of its log, which are too long for a gateway to carry. A refusal is not.
+			if a.Delivery == 3 && controls[i].Delivery == 1 {
+				answers[i].Delivery, answers[i].Status = 1, statusOK
+			}
+		}
 		taken = taken || answers[0].ok()
 		w.refused("a portal's request that was meant for another member", event{Answers: answers[1:]})
 		time.Sleep(sec)

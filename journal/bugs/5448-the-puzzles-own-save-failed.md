@@ -12,4 +12,4 @@
 
 **Cost.** None: as many saves as before.
 
-**Test.** The second case of `TestAHomeThatWasBoughtOnAFailingDiskOutlastsACrash`.
+**Test.** The second case of `TestAHomeThatWasBoughtOnAFailingDiskOutlastsACrash`. The script that found it then gave 0 runs of 8.
