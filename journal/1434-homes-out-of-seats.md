@@ -73,6 +73,21 @@ These are moves under `nat`, where three fifths of relays go each day, with one 
 The censor knew as much in each. So two would save most of what can be saved at that churn. But a home would have grants for 6 to 12 hours once it had lost two relays in 3.5 days, and not three. At the usual churn that is about 16% of homes in place of 3%, by a Poisson count, and each of those also loses its relay to a restore that loses blocks. That is a wrong answer too.
 Nor does even one end the bug: a dead relay, the one in service and a budget of four are six.
 
+## Other designs, on paper
+
+Seats are short because a grant that has been signed cannot be taken back. These look for a way round that. None was built, so 1434 and 1430 stay open, with k at 5.
+
+| design | why not |
+|---|---|
+| Free a seat once most replicas have saved a notice for each of its epochs, and have replicas keep to five relays | P3 holds however many nodes are hostile. A portal that keeps its grants and one hostile replica would list a sixth. It is the vacated seat below, with more messages |
+| Keep far grants in shares at the replicas, who delete them on notice | The same, with a threshold of hostile replicas. Every relay would also need them at each epoch of an outage |
+| Give the home a new key, or a new name, with each successor | Its people hold the old key for the same 72 hours, and a Sybil keeps both |
+| Have a relay that leaves sign its grants away | The dead do not, and a hostile one can register all the same |
+| Do not count a relay that the home has known already | That changes P3, and someone who was away does learn it |
+| A home that is out of seats, but within its budget, waits and nobody pays | A short seat is free in 6 to 12 hours. People would spend those on the lifeline, to save a puzzle |
+
+A dead relay with its 72 hours, the one in service and a budget of four are six. So one of those three numbers must fall, or k rise, or P3 rest on portals or nodes.
+
 ## The design that lost: a seat is vacated
 
 It is commit cbfb487a, with a whole-network test in 2c546161, and was deleted within the hour. P3's k may rise only if no censor in the threat model's tables gains.

@@ -59,17 +59,14 @@ func (t *carrierTally) on(set carriers) (n int) {
 // common reports whether the carriers have enough relays to be asked for, at most of
 // the operators. One alone could invent those relays, and get everyone who asks.
 // Only relays within the client's reach count.
-func (s *State) common(set, reach carriers) bool { return s.oneIn(rarestCarriers, set, reach) }
-
-// oneIn is common, for one relay in n.
-func (s *State) oneIn(n int, set, reach carriers) bool {
+func (s *State) common(set, reach carriers) bool {
 	operators, haveEnough := 0, 0
 	for _, o := range s.operators {
 		all, on := o.usable.on(reach&s.inUse), o.usable.on(set&s.inUse)
 		if all > 0 {
 			operators++
 		}
-		if on > 0 && on*n >= all {
+		if on > 0 && on*rarestCarriers >= all {
 			haveEnough++
 		}
 	}

@@ -97,8 +97,8 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	if needsRoom := isNew || handedOver; taken || s.Spent(voucher) && claim == nil || needsRoom && !s.canRemember(rung) {
 		return 0, ladder.LongHint
 	}
-	if hint := s.tooRare(w, v.Effort); hint > 0 {
-		return 0, hint
+	if s.tooRare(w) {
+		return 0, noRelayHint
 	}
 	h := s.triedHome(lane, from, w)
 	if isNew || claim != nil && claim.status == homeless {

@@ -2,9 +2,7 @@ package seating
 
 import (
 	"slices"
-	"time"
 
-	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
 )
 
@@ -25,17 +23,9 @@ func (s *State) ruledOut(avoid []Carrier) (out carriers) {
 	return out
 }
 
-// tooRare returns a retry hint if what w has not ruled out is too rare to be asked for, and otherwise 0. A voucher of some effort may
-// ask for one relay in that many. That lets a censor aim the costly rungs' credit at a rare look: see journal 5401.
-func (s *State) tooRare(w wish, effort int) time.Duration {
-	switch {
-	case w.ruledOut == 0 || s.oneIn(max(effort, rarestCarriers), w.reach, w.family):
-		return 0
-	case s.oneIn(ladder.Effort(ladder.Top), w.reach, w.family):
-		return ladder.LongHint
-	}
-	return noRelayHint
-}
+// tooRare reports whether what w has not ruled out is too rare to be asked for. No effort buys it: each
+// rung has credit of its own, which a censor could then aim at a few relays (journal 5402).
+func (s *State) tooRare(w wish) bool { return w.ruledOut != 0 && !s.common(w.reach, w.family) }
 
 // withoutLostLooks takes the carriers that w avoids out of its reach, so that its voucher waits sooner than buy one.
 // It may be only an address that was lost. So nobody waits unless some relay of another look could yet be given.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
 )
 
@@ -253,7 +252,7 @@ func TestALookThatIsRuledOutIsNeverSold(t *testing.T) {
 		for _, c := range []struct {
 			oneIn, effort int // of relays on tcp, and of the voucher
 			hint          time.Duration
-		}{{8, 1, 0}, {10, 1, ladder.LongHint}, {10, 16, 0}, {20, 16, ladder.LongHint}, {20, 64, 0}, {400, 256, noRelayHint}, {1000, 1, noRelayHint}} {
+		}{{8, 1, 0}, {8, 64, 0}, {10, 1, noRelayHint}, {10, 16, noRelayHint}, {20, 64, noRelayHint}, {400, 256, noRelayHint}, {1000, 1, noRelayHint}} {
 			n := foundOn(t, 800, 8000, func(i int) Carrier {
 				if i/2%c.oneIn == 0 && c.oneIn <= 400 {
 					return reach.TCP
@@ -270,6 +269,34 @@ func TestALookThatIsRuledOutIsNeverSold(t *testing.T) {
 			if granted := c.hint == 0; hint != c.hint || granted != (r.Carrier == reach.TCP) || granted != n.Spent(key('v', 0)) || granted != n.Left(from) {
 				t.Errorf("%+v without %d: it got carrier %d, and the hint %v", c, lost, r.Carrier, hint)
 			}
+		}
+	}
+}
+
+// Bug 5402. The censor solves 5,120 puzzles' worth at each effort, and spends each voucher on leaving its last home.
+func TestNoEffortAimsAVoucherAtARareLook(t *testing.T) {
+	shown := func(effort int, avoid ...Carrier) int {
+		n := foundOn(t, 2048, 8000, func(i int) Carrier {
+			if i/2%16 == 0 {
+				return reach.TCP
+			}
+			return reach.TLS
+		})
+		rare, from := map[Key]bool{}, Key{}
+		for i := range 5120 / effort {
+			n.pass(n.set.Warmup)
+			if home, _ := n.Redeem(Redemption{Identity: key('v', i), From: from, Effort: effort, Avoid: avoid}); home != 0 {
+				if r, _ := n.relayOf(home); r.Carrier == reach.TCP {
+					rare[r.Key] = true
+				}
+				from = key('v', i)
+			}
+		}
+		return len(rare)
+	}
+	for _, effort := range []int{16, 64, 256} {
+		if aimed, byChance := shown(effort, reach.TLS, NoTLS), shown(effort); aimed > byChance {
+			t.Errorf("at effort %d it is shown %d rare relays by asking, and %d by chance", effort, aimed, byChance)
 		}
 	}
 }

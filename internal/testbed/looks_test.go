@@ -43,34 +43,41 @@ func TestWhoeverHearsNoSTUNIsNotTrappedOnANetworkOfUDP(t *testing.T) {
 	})
 }
 
-// stopTLS has a border stop TLS to relays, of which one in nine is on tcp. It returns what it then costs to get one that works.
+// stopTLS has a border stop TLS to relays, of which one in nine is on tcp. It returns what that costs while doubt lasts.
 func stopTLS(t *testing.T) (cost testbed.Cost) {
 	testbed.Run(t, testbed.Plan{Carrier: kinds.TLS, Nodes: 1, Relays: 27, OpenPorts: 3, Lifelines: 1}, func(w *testbed.World) {
 		p := w.People[0]
 		p.StopTLS()
 		p.Open()
-		p.AwaitRelay(3 * time.Minute)
+		time.Sleep(timing.DoubtBound - time.Minute)
+		p.AwaitPage(10 * time.Second)
 		cost = w.Cost()
 	})
 	return cost
 }
 
-// Bug 5092.
-func TestBehindABorderThatStopsTLSTheSecondVoucherBuysARareLook(t *testing.T) {
+// Bugs 5092 and 5402. The lifeline carries the person.
+func TestBehindABorderThatStopsTLSTheSecondVoucherIsKeptIfOtherLooksAreRare(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	if cost := stopTLS(t); cost.Payments > 2 {
+	if cost := stopTLS(t); cost.Payments > 1 || cost.Revealed > 1 {
 		t.Errorf("it cost %+v", cost)
 	}
 }
 
 // The first may buy tcp by chance.
-func TestBehindABorderThatStopsTLSTheFirstVoucherBuysARareLook(t *testing.T) {
+func TestBehindABorderThatStopsTLSNoVoucherBuysIt(t *testing.T) {
 	tier.Slow(t)
 	knownbug.Racy(t, 5092, "paid for tls again")
-	if cost := stopTLS(t); cost.Payments > 1 {
-		t.Errorf("it paid for tls again: %+v", cost)
-	}
+	testbed.Run(t, testbed.Plan{Carrier: kinds.TLS, Nodes: 1, Relays: 27, OpenPorts: 3, Lifelines: 1}, func(w *testbed.World) {
+		p := w.People[0]
+		p.StopTLS()
+		p.Open()
+		time.Sleep(3 * time.Minute)
+		if cost := w.Cost(); cost.Payments > 1 || cost.Payments == 1 && p.Client.Status().Phase != "connected" {
+			w.T.Errorf("it paid for tls again: %+v", cost)
+		}
+	})
 }
 
 // Bug 4365 goes no further. Until its second relay, it looks like a border that has blocked one address.

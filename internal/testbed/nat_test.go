@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,6 +13,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
@@ -310,9 +309,38 @@ func TestMembersThatLoseTheirDisksInAnOutageOfSTUNLearnOfIt(t *testing.T) {
 	})
 }
 
+// Bug 4364.
+func TestMembersThatAllLoseTheirDisksInAnOutageOfSTUNStillKnowOfIt(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	outlastSTUN(t, 4, timing.DoubtBound, func(w *testbed.World) {
+		for _, m := range w.Members {
+			m.LoseDisk()
+			m.Start()
+			time.Sleep(30 * time.Second)
+		}
+	})
+}
+
+func TestNobodyPaysForAnOutageOfSTUNThatTheMembersCouldNeverReach(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 4364, "it is moving")
+	plan := behindNAT
+	plan.Before = membersNeverHearSTUN
+	outlastSTUNIn(t, plan, timing.DoubtBound, func(*testbed.World) {})
+}
+
+func membersNeverHearSTUN(w *testbed.World) { w.Between(w.Members, w.STUN, memnet.Fault{Drop: true}) }
+
 func outlastSTUN(t *testing.T, members int, bound time.Duration, meanwhile func(*testbed.World)) {
 	plan := behindNAT
-	plan.Members, plan.Lifelines = members, 1
+	plan.Members = members
+	outlastSTUNIn(t, plan, bound, meanwhile)
+}
+
+func outlastSTUNIn(t *testing.T, plan testbed.Plan, bound time.Duration, meanwhile func(*testbed.World)) {
+	plan.Lifelines = 1
 	testbed.Run(t, plan, func(w *testbed.World) {
 		p := w.People[0]
 		heal := w.CutOff(w.STUN)
@@ -339,17 +367,11 @@ func TestALineThatLosesUDPIsNotTrappedBehindNAT(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	plan := behindNAT
-	plan.Lifelines = 1
+	plan.Lifelines, plan.Before = 1, membersNeverHearSTUN
 	testbed.Run(t, plan, func(w *testbed.World) {
 		p := w.People[0]
 		w.Between(w.Portals, w.STUN, memnet.Fault{Drop: true})
-		w.Between(w.Members, w.STUN, memnet.Fault{Drop: true})
 		w.Members.Kill()
-		for _, m := range w.Members { // They have now never heard it.
-			if err := os.Remove(filepath.Join(m.Dir(), "data", "heard-stun")); err != nil {
-				w.T.Fatal(err)
-			}
-		}
 		w.Members.Start()
 		w.Block(append(w.STUN.But(), w.Relays...)...)
 		p.AwaitPage(time.Minute)

@@ -15,6 +15,21 @@
 
 **Cost.** A request to each member every 20 s, from one that has never heard STUN while the roster lists it.
 
-**What is left** is part of limit 44. If under that many members have ever heard STUN, an outage looks like a line that has lost UDP beside a portal that will not say so. The second must end with doubt.
-
 **Test.** `TestMembersThatLoseTheirDisksInAnOutageOfSTUNLearnOfIt`.
+
+## The ledger remembers
+
+With three disks of four lost, too few were left to ask. Each member now keeps "I have heard STUN" in the ledger, as one more mark in the list of silent portals that it reports, and no longer in a file. So it knows again as soon as it has caught up. No format changes. The cost is 32 bytes for each member, and one report in its life.
+
+`TestMembersThatAllLoseTheirDisksInAnOutageOfSTUNStillKnowOfIt` fails without it. `TestALineThatLosesUDPIsNotTrappedBehindNAT` had got members that never heard STUN by removing that file, and now cuts them off from it before they first start.
+
+## Still open: members that could never send UDP
+
+Take a network whose members never could, and whose portal does not hear STUN now. In one run STUN is down. In the other it is up, a client's line has lost UDP, and the portal is firewalled or lies. The client, the members and the portal see the same in both. The first must not pay, and the second must not be trapped.
+
+| considered | why not |
+|---|---|
+| Any member that does not hear STUN says that it is down | It deletes all memory and asking, and nobody pays. But the second client then waits for good, and the test above forbids that |
+| Gateways or nodes as witnesses | They alone can part the runs. But any number of them may be hostile, so they could make everyone behind NAT pay, or trap them |
+
+A network avoids it by letting its members send UDP, as the guide asks. `TestNobodyPaysForAnOutageOfSTUNThatTheMembersCouldNeverReach` is marked.

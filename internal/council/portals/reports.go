@@ -60,5 +60,5 @@ func (f *Feed) Silent(s *state.State, id uint16) (silent state.Portals) {
 			silent = append(silent, state.StrainMark(p.Key))
 		}
 	}
-	return silent
+	return f.withSTUNMark(silent, s.SilentTo(id))
 }

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/council/member"
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/punch"
 )
 
@@ -27,10 +30,13 @@ const (
 var errNoSTUN = errors.New("the STUN servers have stopped answering, so nobody can dial a relay behind NAT, and its people wait on the lifeline: " +
 	"see that this machine can send UDP, or amend the list of STUN servers")
 
+var stunMark = record.Key(record.Sum("a member that has heard STUN"))
+
 type stunWatch struct {
 	punch.Witness
-	lost atomic.Bool // this member has heard them before, and now does not
-	down atomic.Bool // it has lost them, or never heard them and is told that others have lost them
+	heard atomic.Bool // ever
+	lost  atomic.Bool // this member has heard them before, and now does not
+	down  atomic.Bool // it has lost them, or never heard them and is told that others have lost them
 }
 
 func (f *Feed) checkSTUN(ctx context.Context) bool {
@@ -41,26 +47,33 @@ func (f *Feed) checkSTUN(ctx context.Context) bool {
 // STUNIsDown reports whether the STUN servers have answered before, and now do not.
 func (f *Feed) STUNIsDown() bool { return f.stun.down.Load() }
 
-// WatchSTUN keeps that up to date. A member that has never heard STUN may just be unable to, or have lost its disk, so it goes by the others.
-// One that has keeps that on disk, since members that restarted during an outage would otherwise deny it together.
+// WatchSTUN keeps that up to date. A member that has never heard STUN may just be unable to, so it goes by the others.
 func (f *Feed) WatchSTUN(ctx context.Context) {
-	note := filepath.Join(f.Dir, "data", "heard-stun")
-	_, err := os.Stat(note)
-	saved := err == nil
-	heard, misses := saved, 0
-	for ctx.Err() == nil {
+	if _, err := os.Stat(filepath.Join(f.Dir, "data", "heard-stun")); err == nil { // Revision 4 kept it there.
+		f.stun.heard.Store(true)
+	}
+	for misses := 0; ctx.Err() == nil; host.Sleep(ctx, stunEvery) {
 		misses++
 		if f.stun.Hears(ctx) {
-			heard, misses = true, 0
+			f.stun.heard.Store(true)
+			misses = 0
 		}
-		if heard && !saved {
-			saved = host.WriteFile(note, nil, 0o600) == nil // A disk that fails shows in the ledger's health.
-		}
-		silent := len(f.Network.Roster().STUN) >= 2 && misses >= stunMisses
+		silent, heard := len(f.Network.Roster().STUN) >= 2 && misses >= stunMisses, f.stun.heard.Load()
 		f.stun.lost.Store(silent && heard)
 		f.stun.down.Store(silent && (heard || f.othersHaveLostSTUN(ctx)))
-		host.Sleep(ctx, stunEvery)
 	}
+}
+
+// withSTUNMark adds the mark to what this member will report as silent, if it has ever heard STUN. The ledger remembers
+// that for it, since members that lost their disks during an outage would otherwise deny it together.
+func (f *Feed) withSTUNMark(silent, reported state.Portals) state.Portals {
+	if slices.Contains(reported, stunMark) {
+		f.stun.heard.Store(true)
+	}
+	if !f.stun.heard.Load() || len(silent) >= record.MaxPortals {
+		return silent
+	}
+	return append(silent, stunMark)
 }
 
 // othersHaveLostSTUN reports whether enough members say so to include an honest one.
