@@ -93,3 +93,35 @@ func (p *portal) agree(r *relay) {
 		host.Wake(p.changed)
 	}
 }
+
+// pingCouncil reports whether the council is there: a threshold of members answer the portal's polls, which they do
+// only while they can decide, and a threshold answer now.
+func (p *portal) pingCouncil(ctx context.Context) bool {
+	if !p.members.Ping(ctx) {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.council.HasQuorum(time.Now()) {
+		return false
+	}
+	p.councilAnswered = time.Now()
+	return true
+}
+
+// councilIsThere reports whether pingCouncil has just said so. If not it asks, and has the relays reviewed after a yes.
+// The caller holds p.mu.
+func (p *portal) councilIsThere() bool {
+	if time.Since(p.councilAnswered) < answerLife {
+		return true
+	}
+	if p.conditions.quorum && p.pinging.CompareAndSwap(false, true) {
+		p.spawn(func(ctx context.Context) {
+			defer p.pinging.Store(false)
+			if p.pingCouncil(ctx) {
+				host.Wake(p.changed)
+			}
+		})
+	}
+	return false
+}

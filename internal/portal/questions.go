@@ -27,7 +27,7 @@ func (p *portal) put(q liveness.Question) {
 	var ask func(context.Context) liveness.Outcome
 	switch r := p.relays[q.Relay]; {
 	case q.Kind == liveness.PingCouncil:
-		ask = func(ctx context.Context) liveness.Outcome { return passedIf(p.members.Ping(ctx)) }
+		ask = func(ctx context.Context) liveness.Outcome { return passedIf(p.pingCouncil(ctx)) }
 	case q.Kind == liveness.Knock:
 		ask = func(ctx context.Context) liveness.Outcome {
 			found, _ := p.knock(ctx)

@@ -47,7 +47,7 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 	// reported all the same, or its users would pay to leave it, and the book goes on trying.
 	var lost []record.Key
 	for _, e := range events {
-		if e.Change == control.Gone || e.Change == control.GivenUp || e.Change == control.Withdrawn || e.Change == control.Spent {
+		if isLoss(e.Change) {
 			lost = append(lost, e.Relay)
 		}
 	}
@@ -60,6 +60,10 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 	for batch := range slices.Chunk(events, control.MaxEvents) {
 		p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
 	}
+}
+
+func isLoss(c control.Change) bool {
+	return c == control.Gone || c == control.GivenUp || c == control.Withdrawn || c == control.Spent
 }
 
 // reviewAll does whatever is due for each relay, and returns what the council should be told.
@@ -81,7 +85,7 @@ func (p *portal) reviewAll(now time.Time) (events control.Events) {
 		}
 		p.review(r, now)
 		change, differs := p.news(r, now)
-		if differs && (change != control.Attached || p.stillHere(r, now)) && r.mayReport(change, now) {
+		if differs && p.isReady(r, change, now) && r.mayReport(change, now) {
 			r.unreported = false
 			if e := p.event(r, change, now); e.Asked {
 				awaited = append(awaited, e)
@@ -134,6 +138,9 @@ func (p *portal) review(r *relay, now time.Time) {
 	if r.enrolledHere() || r.uplink != nil || !p.conditions.quorum {
 		r.wanted = now
 	}
+	if !p.conditions.quorum { // By the time that it is back, a verdict must have been given again.
+		r.unreported = false
+	}
 	grantsMayMatter := r.agreed == nil && p.grants.Holds(r.key)
 	if now.Sub(r.wanted) > forgetAfter && !grantsMayMatter {
 		p.step(liveness.Forgotten{Relay: r.key})
@@ -175,6 +182,14 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 		return 0, false
 	}
 	return control.Attached, !r.enrolledHere() || !r.confirmed() || r.agreed.MaxClients != min(r.maxClients, control.MostClients)
+}
+
+// isReady does what must come before news of r is reported, and reports whether that is done.
+func (p *portal) isReady(r *relay, change control.Change, now time.Time) bool {
+	if isLoss(change) {
+		return p.endTenure(r) && !p.awaitsNotices(r, now)
+	}
+	return change != control.Attached || p.stillHere(r, now)
 }
 
 // stillHere reports whether the portal may claim r. An uplink that its relay has left looks well until

@@ -15,32 +15,44 @@ const noticeLead = 500 * time.Millisecond
 
 // A tenure is what the portal has seen of one relay's service.
 type tenure struct {
-	homes map[record.HomeName]bool // that it serves; nil if it has served since before the portal followed it
-	ended []record.Grant           // those that it held when it was lost
+	homes   map[record.HomeName]bool // that it serves; nil if it has served since before the portal followed it
+	ended   []record.Grant           // those that it held when it was lost
+	endedAt time.Time
 }
 
-// endTenure gives notice for a relay that is lost, before its grants are dropped. If the council cannot be told, it is not replaced.
-func (p *portal) endTenure(r *relay) {
-	r.tenure = tenure{homes: map[record.HomeName]bool{}}
-	if r.enrolledHere() && p.conditions.quorum {
+// endTenure gives notice for a relay that is lost, and drops its grants. Only the council can give those back, so it does
+// neither unless the council is there to replace the relay. It reports whether the loss may be reported.
+func (p *portal) endTenure(r *relay) bool {
+	if !p.councilIsThere() {
+		return false
+	}
+	if r.dropped && !p.grants.Holds(r.key) {
+		return true
+	}
+	r.tenure = tenure{homes: map[record.HomeName]bool{}, endedAt: time.Now()}
+	if r.enrolledHere() {
 		for _, g := range p.grants.Usable(r.key, grants.All) {
 			p.notices.Give(g, false)
 			r.tenure.ended = append(r.tenure.ended, g.Grant)
 		}
 	}
+	p.grants.Drop(r.key)
+	r.dropped = true
+	host.Wake(r.grantsChanged)
 	time.AfterFunc(noticeLead, func() { host.Wake(p.changed) })
+	return true
 }
 
 // awaitsNotices reports whether the council should not yet hear that r is lost.
 func (p *portal) awaitsNotices(r *relay, now time.Time) bool {
-	return now.Sub(r.judged) < noticeLead && p.notices.Soon(r.tenure.ended)
+	return now.Sub(r.tenure.endedAt) < noticeLead && p.notices.Soon(r.tenure.ended)
 }
 
 // noticePosted hurries a report that may be waiting for that.
 func (p *portal) noticePosted(key record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r := p.relays[key]; r != nil && time.Since(r.judged) < noticeLead {
+	if r := p.relays[key]; r != nil && time.Since(r.tenure.endedAt) < noticeLead {
 		host.Wake(p.changed)
 	}
 }
