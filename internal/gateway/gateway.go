@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/gateway/parking"
+	"example.com/hopscotch/internal/gateway/pulses"
 	"example.com/hopscotch/internal/gateway/switchboard"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
@@ -76,6 +77,7 @@ type gateway struct {
 	vault       *directory.Vault
 	logs        *blocklog.Desk
 	offers      *directory.Offers
+	pulses      *pulses.Log
 	forwarder   *forward.Forwarder
 	calls       *switchboard.Board
 	parking     *parking.Lot
@@ -172,6 +174,7 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	g.callers.councilUpFor, g.callers.depositors = g.drafts.CouncilUpFor, g.vault.Depositors
 	g.logs = blocklog.NewDesk(g.vault.Reader())
 	g.offers = g.mirror.TakeOffers()
+	g.pulses = pulses.New(g.network)
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 1<<15))
 	g.calls = switchboard.New(cfg.Network, cfg.Seed.Signer().Key())
 	g.answer = g.dispatch

@@ -66,6 +66,8 @@ func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message
 		return g.logs.Answer(ctx, req)
 	case req.Kind == message.KindOfferRoster || req.Kind == message.KindOfferDirectory:
 		return g.offers.Answer(req)
+	case req.Kind == message.KindPulse:
+		return g.pulses.Answer(req)
 	}
 	return directory.Answer(g.network, g.mirror.Table, req)
 }

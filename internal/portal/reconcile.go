@@ -87,6 +87,9 @@ func (p *portal) reviewAll(now time.Time) (events control.Events) {
 		change, differs := p.news(r, now)
 		if differs && p.isReady(r, change, now) && r.mayReport(change, now) {
 			r.unreported = false
+			if change == control.PortClosed {
+				r.toldFailing = p.liveness.Failing(r.key)
+			}
 			if e := p.event(r, change, now); e.Asked {
 				awaited = append(awaited, e)
 			} else {
@@ -175,6 +178,8 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 	case state == liveness.GivenUp:
 		return control.GivenUp, fresh
 	case state == liveness.Closed && hasNoHome:
+		return control.PortClosed, true
+	case r.seated() && r.enrolledHere() && p.liveness.Failing(r.key).After(r.toldFailing): // It is to be given no more people.
 		return control.PortClosed, true
 	case !r.heard(), p.needsTag(r):
 		return 0, false

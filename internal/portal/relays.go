@@ -34,14 +34,15 @@ type relay struct {
 	consent       record.Signature
 
 	// Its state is in portal.liveness.
-	listing    liveness.Listed // as that was last told
-	entry      liveness.Entry  // likewise
-	registered time.Time       // until when, by what has come through its uplink
-	unshown    bool            // it has had no home, and has been here and sent no registration since
-	askers     []asker
-	judged     time.Time // when it was last found lost
-	unreported bool      // the council has yet to be told of that
-	spent      bool      // it last withdrew because its monthly cap was used up
+	listing     liveness.Listed // as that was last told
+	entry       liveness.Entry  // likewise
+	registered  time.Time       // until when, by what has come through its uplink
+	unshown     bool            // it has had no home, and has been here and sent no registration since
+	askers      []asker
+	judged      time.Time // when it was last found lost
+	unreported  bool      // the council has yet to be told of that
+	toldFailing time.Time // when the last trial began of which the council was told
+	spent       bool      // it last withdrew because its monthly cap was used up
 
 	drained    time.Time     // when it came from a sibling that drains
 	shed       time.Time     // when it was last asked to try a sibling

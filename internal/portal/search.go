@@ -8,12 +8,11 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/grants"
 	"example.com/hopscotch/internal/portal/liveness"
-	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/tunnel/tunnelserver"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A relay may die with the only portal that knows its address. So each portal leaves the addresses of those in service
@@ -63,23 +62,26 @@ func (p *portal) noteSought(member uint16, keys []record.Key) {
 	}
 }
 
-// search gives up a sibling's relay, if its machine keeps saying that nothing listens there.
-// Silence will not do: whatever has cut off its portal may have cut this path too.
+// search gives up a sibling's relay, if its machine keeps saying that nothing listens there. Silence counts only if its portal
+// has vanished for everyone: otherwise whatever has cut that off from this one may have cut the path to the relay too.
 func (p *portal) search(ctx context.Context, key record.Key) {
-	contact, ok := p.members.OpenEscrow(ctx, p.operator, key)
+	contact, itsPortal, ok := p.members.OpenEscrow(ctx, p.operator, key)
 	if !ok || !p.mayDialForSibling(contact.Addr) {
 		return
 	}
-	dial := func(ctx context.Context) error {
-		return tunnelserver.Handshake(ctx, p.dialerTo(key, &contact), p.route(&contact))
-	}
+	p.peers.HasVanished(itsPortal) // to have the gateways asked
+	wait := timing.Failover - timing.SearchAfter
 	for began := time.Now(); time.Since(began) < timing.Minute && p.mayBeAtSibling(key); {
-		end := time.Now().Add(liveness.MaxLook)
-		if siblings.Seek(ctx, func() time.Duration { return time.Until(end) }, dial) != liveness.Refused || p.unrecordedConsent(key) != nil {
+		found, refused := p.seek(ctx, &uplink.Look{Relay: key, Contact: contact, Wait: liveness.MaxLook})
+		missed := found.Sighting == uplink.Missed || found.Sighting == uplink.Unchecked
+		if !missed || !refused && !p.peers.HasVanished(itsPortal) {
 			host.Sleep(ctx, timing.WatchLife) // or its clients could have it dialled without a break
 			return
 		}
-		if time.Since(began) >= timing.Failover-timing.SearchAfter && p.council.AgreedOn(key) != nil {
+		if !refused { // It may be starved, which only its own portal knew.
+			wait = liveness.StarvedWait - timing.SearchAfter
+		}
+		if time.Since(began) >= wait && p.council.AgreedOn(key) != nil {
 			events := control.Events{{Change: control.GivenUp, Relay: key, Asked: true}}
 			p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &events)})
 		}

@@ -65,7 +65,8 @@ func (p *portal) serveSibling(ctx context.Context, from record.Key, purpose upli
 	)
 	switch {
 	case purpose == uplink.Onlooker && uplink.Receive(stream, &look, uplink.MaxHello) == nil:
-		uplink.Send(stream, new(p.look(ctx, &look)))
+		seen, _ := p.seek(ctx, &look)
+		uplink.Send(stream, &seen)
 	case purpose == uplink.Knock && uplink.Receive(stream, &doors, uplink.MaxHello) == nil:
 		ingress, _ := netip.ParseAddrPort(doors.Ingress.Addr)
 		if p.mayDialForSibling(ingress) && p.mayDialForSibling(doors.Enroller) {
@@ -83,13 +84,13 @@ func (p *portal) mayDialForSibling(addr netip.AddrPort) bool {
 	return addr.IsValid() && p.dialsFamilyOf(addr.Addr()) && (host.IsPublic(addr.Addr()) || !host.IsPublic(p.AdvertiseEnroller.Addr()))
 }
 
-// look dials a relay for a sibling.
-func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
+// seek dials a sibling's relay. It reports too whether the relay's machine refused every connection.
+func (p *portal) seek(ctx context.Context, q *uplink.Look) (_ uplink.Seen, refused bool) {
 	if consent := p.unrecordedConsent(q.Relay); consent != nil {
-		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}
+		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}, false
 	}
 	if !p.mayDialForSibling(q.Contact.Addr) {
-		return uplink.Seen{}
+		return uplink.Seen{}, false
 	}
 	began, wait := host.Steady(), min(q.Wait, liveness.MaxLook)
 	p.observe(liveness.Onlooking{})
@@ -104,22 +105,22 @@ func (p *portal) look(ctx context.Context, q *uplink.Look) uplink.Seen {
 	}
 	found := siblings.Seek(ctx, left, dial)
 	if consent := p.unrecordedConsent(q.Relay); consent != nil { // It has come since the last dial.
-		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}
+		return uplink.Seen{Sighting: uplink.Reached, Consent: consent}, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch testimony := p.liveness.Testify(host.Steady(), began, wait); {
 	case found == liveness.Passed:
-		return uplink.Seen{Sighting: uplink.Reached}
+		return uplink.Seen{Sighting: uplink.Reached}, false
 	case found == liveness.Refused: // That is an answer, so it needs no control.
-		return uplink.Seen{Sighting: uplink.Missed}
+		return uplink.Seen{Sighting: uplink.Missed}, true
 	case ctx.Err() != nil || !p.clock.IsSet(): // The relay may have ignored its timestamps.
 	case testimony == liveness.Failed:
-		return uplink.Seen{Sighting: uplink.Missed}
+		return uplink.Seen{Sighting: uplink.Missed}, false
 	case testimony == liveness.Unchecked:
-		return uplink.Seen{Sighting: uplink.Unchecked}
+		return uplink.Seen{Sighting: uplink.Unchecked}, false
 	}
-	return uplink.Seen{}
+	return uplink.Seen{}, false
 }
 
 // unrecordedConsent returns the consent of a relay that is attached here, though the council does not say so, or nil.

@@ -89,7 +89,7 @@ func (s *State) NeedsRefill(id HomeID) bool {
 	case h == nil || s.AllSilent():
 		return false
 	case h.served():
-		return s.longSilent(h.last().Portal) && s.mayReplace(h)
+		return s.forsakes(h) && s.mayReplace(h)
 	}
 	return h.deniedAt == notDenied || s.withinBudgets(h) && !s.mayStillServe(h)
 }

@@ -172,6 +172,19 @@ func (s *State) Spend(key, portal Key) error {
 	return err
 }
 
+// Failing records that a relay in service has not served for a while, though its portal cannot yet tell whether it will again.
+// Its homes keep it, and take no more people.
+func (s *State) Failing(key, portal Key) {
+	r := s.relays.get(key)
+	if s.rules < Revision5Rules || r == nil || r.Portal != portal {
+		return
+	}
+	for _, h := range slices.Clone(r.homes) {
+		s.endTrial(h)
+		s.closeHome(h)
+	}
+}
+
 // SetSilent says which portals are not reporting at present. Any of their relays may be
 // dead, and only the portal could tell. So none is drawn, new identities go elsewhere if they
 // can, and leaving one is no evidence of a block. None is replaced before timing.SilenceBound,

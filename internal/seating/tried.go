@@ -81,8 +81,13 @@ func (s *State) Doubt(id HomeID, member uint16, enough int) {
 	}
 	t := &(*trials)[i]
 	if t.doubters = append(t.doubters, member); len(t.doubters) >= min(enough, maxDoubters) {
-		*trials = slices.DeleteFunc(*trials, func(t trial) bool { return t.home == id })
+		s.endTrial(s.homes.get(id))
 	}
+}
+
+func (s *State) endTrial(h *home) {
+	g := &s.lanes[h.lane]
+	g.trials = slices.DeleteFunc(g.trials, func(t trial) bool { return t.home == h.id })
 }
 
 // stood returns how many of a lane's trials, from the oldest, may take someone.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -36,7 +35,6 @@ func TestAConnectionOutlastsACutOfItsPortal(t *testing.T) {
 // The client has yet to notice. A page or an error would do, since a program can try again.
 func TestAConnectionThatIsOpenedJustAfterACutDoesNotWaitForThatPortal(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1960, "had neither an answer nor an error")
 	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
 		p := w.People[0]
 		w.CutOff(w.FirstPortal(p.Relay()))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
@@ -43,7 +42,6 @@ func TestARelayThatDiesWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
 
 func TestARelayThatLosesPowerWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 463, "has no successor")
 	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
 		relay := w.People[0].Relay()
 		testbed.Servers{w.FirstPortal(relay), relay}.PowerOff()

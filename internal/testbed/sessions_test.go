@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
@@ -43,7 +42,6 @@ func TestAConnectionOutlastsALongRefusalBetweenItsPortals(t *testing.T) {
 
 func TestAConnectionOutlastsALongRefusalWhileTheCouncilIsDown(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, 1702, "the connection broke")
 	outlastRefusal(t, 20*time.Second, true)
 }
 

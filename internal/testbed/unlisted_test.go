@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -36,7 +37,7 @@ func inEachOutage(t *testing.T, test func(w *testbed.World, p *testbed.Person, e
 	for name, begin := range councilOutages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			testbed.Run(t, testbed.Plan{Members: 4, Relays: 6}, func(w *testbed.World) { test(w, w.People[0], begin(w)) })
+			testbed.Run(t, testbed.Plan{Members: 4, Relays: 6, Params: func(p *record.Params) { p.Lease = 40 * time.Second }}, func(w *testbed.World) { test(w, w.People[0], begin(w)) })
 		})
 	}
 }

@@ -229,11 +229,13 @@ func (c *Client) openUnlessInDoubt(group mux.Group, target string) (_ *Stream, d
 	if doubt = s.stream.InDoubt(); doubt != nil || s.status().State == Down {
 		return nil, doubt, ErrDown
 	}
+	before := s.stream.Status()
 	stream, err := s.open(group, target)
 	if err != nil && s.status().State == Down {
 		return nil, nil, ErrDown
 	} else if err == nil {
 		stream.moved, stream.client = c.moved.Next(), c
+		s.unheard.add(stream, before)
 	}
 	return stream, nil, err
 }
@@ -342,6 +344,8 @@ type session struct {
 	stream *resumable.Stream
 	mux    *mux.Mux
 	latest atomic.Pointer[pace] // new for each connection through a relay
+
+	unheard unheard
 }
 
 // A pace is how a connection is timed.

@@ -7,11 +7,13 @@ package tunnel
 //
 // Silence shows nothing of the old portal, whose answers queue behind all that the new session
 // carries. So a handover has no timer: it ends on proof, or with the session's own two minutes.
+// Only a stream that the old portal is not known to have heard of ends sooner. To its application it is a connection that is still being made.
 
 import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +26,8 @@ const (
 	maxEarlier = 3
 	// handoverPause is the least wait between tries. It doubles up to maxHandoverPause.
 	handoverPause, maxHandoverPause = 125 * time.Millisecond, 4 * time.Second
+	// openingWait is the least time for which such a stream waits, while the new portal answers and the old does not.
+	openingWait = 2 * heardWithin
 	// finishedCheckInterval is how often an earlier session is checked for open streams.
 	finishedCheckInterval = 2 * time.Second
 )
@@ -39,7 +43,16 @@ func (h handover) run(ctx context.Context) {
 	defer trying.Wait()
 	defer stop()
 	trying.Go(func() { h.keepTrying(ctx) })
-	for host.Await(ctx, finishedCheckInterval, h.session.stream.Done(), nil) {
+	for vain := time.Duration(0); host.Await(ctx, finishedCheckInterval, h.session.stream.Done(), nil); {
+		old, present := h.session.stream.Status(), h.through.status()
+		if old.Answered && !old.Lost {
+			vain = 0
+		} else if present.Answered && present.State == Up {
+			vain += finishedCheckInterval
+		}
+		if vain >= max(openingWait, 6*h.through.latest.Load().lateAfter) {
+			h.session.unheard.abort(old)
+		}
 		if h.session.finished() {
 			h.session.stream.Close()
 			return
@@ -84,4 +97,43 @@ func (h handover) try(ctx context.Context) error {
 		conn.Run()
 	}
 	return nil
+}
+
+// unheard has the streams of a session that were opened after all that its portal has acknowledged. It is safe for concurrent use.
+type unheard struct {
+	mu      sync.Mutex
+	streams []unheardStream
+}
+
+type unheardStream struct {
+	*Stream
+	after uint64 // so many bytes of the session
+}
+
+// add takes a new stream, and the session's status from just before that was opened.
+func (u *unheard) add(s *Stream, session resumable.Status) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.forgetHeard(session)
+	u.streams = append(u.streams, unheardStream{s, session.Acked + uint64(session.Unacked)})
+}
+
+func (u *unheard) forgetHeard(session resumable.Status) {
+	heard := 0
+	for heard < len(u.streams) && u.streams[heard].after < session.Acked {
+		heard++
+	}
+	u.streams = slices.Delete(u.streams, 0, heard)
+}
+
+func (u *unheard) abort(session resumable.Status) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.forgetHeard(session)
+	for _, s := range u.streams {
+		if !s.Answered() {
+			s.Abort()
+		}
+	}
+	u.streams = nil
 }

@@ -72,6 +72,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	case e.Change == control.PortClosed:
 		// Otherwise a flood at its port would earn its home a successor.
 		if status.Homes > 0 {
+			s.seating.Failing(e.Relay, portal.Key)
 			return errInService
 		}
 		err = s.seating.Gone(e.Relay, portal.Key, false)

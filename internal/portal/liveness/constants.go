@@ -77,11 +77,13 @@ const (
 	slowReturn = timing.Minute / 3
 	// A relay that has lately been slow may stand still for stallGrowth times as long again.
 	stallGrowth = 4
-	// One that is starved may do so for starvedWait, which leaves the rest of the minute for its successor. It is starved once it has
-	// kept saying so for sustained, and until starvedMemory has passed without a word. One stall, as at a start, is no starvation.
+	// One that is starved may do so for StarvedWait, which leaves the rest of the minute for its successor. It is starved once it has
+	// kept saying so for sustained, with no gap of wordGap. One stall, as at a start, is no starvation. The worse that gets, the less
+	// it can say. So its word covers any trial that begins within starvedMemory, to the end.
 	sustained     = 2 * time.Second
-	starvedMemory = timing.Settle
-	starvedWait   = timing.Minute - 3*timing.Settle
+	wordGap       = timing.Settle
+	starvedMemory = timing.Minute / 2
+	StarvedWait   = timing.Minute - 3*timing.Settle
 	// A machine that acknowledges sooner than nearby, or than half a relay's quickest answer, may be a proxy on the way to it.
 	nearby = time.Millisecond
 	// comeBack is how long a relay has to find a portal that has just started. One that has

@@ -73,17 +73,22 @@ func combine(roster *record.Roster, sharing bls.Sharing, answers map[uint16]cont
 }
 
 // OpenEscrow asks each member once for its lead to a relay, and returns as soon as those that have come give the contact.
-func (c *Client) OpenEscrow(ctx context.Context, operator *enrolment.Operator, relay record.Key) (record.Contact, bool) {
+// The relay's portal is zero unless enough have named it to include an honest one.
+func (c *Client) OpenEscrow(ctx context.Context, operator *enrolment.Operator, relay record.Key) (_ record.Contact, portal record.Key, _ bool) {
 	roster := c.Network.Roster()
 	answers := askEach[control.Lead](ctx, c, roster, &control.Search{Relay: relay})
 	name, parts := control.EscrowName(c.Network.ID(), relay), map[uint16]control.TagPart{}
 	var untried []*control.Escrow
 	var key bls.Signature
 	var whole bool
+	named := map[record.Key]int{}
 	for range roster.Members {
 		a := <-answers
 		if a.err != nil {
 			continue
+		}
+		if named[a.said.Portal]++; named[a.said.Portal] == roster.HonestAmong() {
+			portal = a.said.Portal
 		}
 		if a.said.Escrow != nil {
 			untried = append(untried, a.said.Escrow)
@@ -94,9 +99,9 @@ func (c *Client) OpenEscrow(ctx context.Context, operator *enrolment.Operator, r
 		}
 		for ; whole && len(untried) > 0; untried = untried[1:] {
 			if contact, ok := operator.OpenEscrow(untried[0], relay, key); ok {
-				return contact, true
+				return contact, portal, true
 			}
 		}
 	}
-	return record.Contact{}, false
+	return record.Contact{}, portal, false
 }

@@ -74,8 +74,11 @@ func (m *Mesh) Keep(ctx context.Context) {
 	}
 }
 
-// A moment is one by this machine's clock, and by the network's.
-type moment struct{ at, date time.Time }
+// A question is one to the members, about some doubted peers.
+type question struct {
+	at, date time.Time // by this machine's clock, and by the network's
+	about    []record.Key
+}
 
 // Find tells each member where this portal's enroller is, and learns the others' from them.
 // If it has no council and no uplink to a sibling, it asks at the addresses that its operator gave.
@@ -84,15 +87,15 @@ func (m *Mesh) Find(ctx context.Context) {
 	var roster *record.Roster
 	for wait, longest := firstPeerWait, signEvery; host.Sleep(ctx, wait); wait = min(2*wait, longest) {
 		own := m.ownEnroller()
-		asked, answers := &moment{time.Now(), own.Time}, new(atomic.Int64)
+		asked, answers := &question{time.Now(), own.Time, m.doubted()}, new(atomic.Int64)
 		if newest := m.Network.Roster(); newest != roster { // It may list a portal whose enroller was passed over.
 			roster = newest
 			marks.Clear()
 		}
-		asking, doubted := roster, m.doubted()
+		asking := roster
 		for _, member := range roster.Members {
 			m.Tasks.Go(func() {
-				q := control.AskEnrollers{Own: *own, Doubted: doubted}
+				q := control.AskEnrollers{Own: *own, Doubted: asked.about}
 				if mark, ok := marks.Load(member.ID); ok {
 					q.Have = mark.(record.Hash)
 				}
@@ -102,8 +105,12 @@ func (m *Mesh) Find(ctx context.Context) {
 					if m.Network.Roster() == asking {
 						marks.Store(member.ID, known.Mark)
 					}
-					if answers.Add(1) == int64(m.Network.Roster().HonestAmong()) {
+					answered := answers.Add(1)
+					if answered == int64(asking.HonestAmong()) {
 						m.askedForPeers.Store(asked)
+					}
+					if answered == int64(asking.Threshold) {
+						m.told.Store(new(time.Now()))
 					}
 				}
 			})
@@ -127,23 +134,13 @@ func (m *Mesh) Find(ctx context.Context) {
 	}
 }
 
-// doubted returns the peers whose machines refuse connections: see hasStopped.
-func (m *Mesh) doubted() (keys []record.Key) {
-	for key, known := range m.peers.Range {
-		if known.(*peer).refusals.Load() != nil && len(keys) < record.MaxPortals {
-			keys = append(keys, key.(record.Key))
-		}
-	}
-	return keys
-}
-
 func (m *Mesh) learnEnrollers(ctx context.Context, enrollers ...control.Enroller) {
 	for _, e := range enrollers {
 		peer := m.peer(e.Portal)
 		if peer == nil || !m.mayDial(e) {
 			continue
 		}
-		if signed := e.Time.UnixMilli(); peer.refusals.Load() != nil && signed > peer.signed.Load() && e.Verify(m.Network.ID()) {
+		if signed := e.Time.UnixMilli(); peer.doubted() && signed > peer.signed.Load() && e.Verify(m.Network.ID()) {
 			peer.signed.Store(min(signed, m.Clock.Now().UnixMilli()))
 		}
 		old := peer.enroller.Load()

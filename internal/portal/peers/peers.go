@@ -16,12 +16,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/portal/members"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -47,8 +47,9 @@ type Config struct {
 	Tasks    *sync.WaitGroup
 
 	Egress    func(addr string) *host.Host // from which to dial an address
-	HasQuorum func() bool                  // whether the portal reaches the council
-	Changed   func()                       // told when Offered has
+	Gateway   func(record.Gateway) *gatewayhttp.Client
+	HasQuorum func() bool // whether the portal reaches the council
+	Changed   func()      // told when Offered has
 }
 
 // A Mesh is one portal's peers. It is safe for concurrent use.
@@ -57,8 +58,11 @@ type Mesh struct {
 	signer      record.Signer
 	operatorKey record.Key
 
-	peers         sync.Map               // of *peer, by key
-	askedForPeers atomic.Pointer[moment] // the last time that an honest member answered
+	peers         sync.Map                   // of *peer, by key
+	askedForPeers atomic.Pointer[question]   // the last that an honest member answered
+	told          atomic.Pointer[time.Time]  // when a threshold of members last took its own enroller
+	wantsPulses   atomic.Pointer[time.Time]  // when HasVanished was last called
+	pulses        atomic.Pointer[pulseCount] // the latest
 
 	mu      sync.Mutex
 	offered []uplink.Portal // replaced, and never altered
@@ -82,30 +86,7 @@ type peer struct {
 	wanted   chan struct{}                    // signalled when a client waits for to
 	dialled  host.Notifier                    // when to has opened, or failed to
 	refusals atomic.Pointer[refusals]         // nil unless its machine refused the last dial
-	signed   atomic.Int64                     // the latest time in its enrollers, in milliseconds; followed only during refusals
-}
-
-// refusals is an unbroken run of dials that were refused.
-type refusals struct{ first, last time.Time }
-
-func (peer *peer) noteDial(err error) {
-	if !host.IsRefused(err) {
-		peer.refusals.Store(nil)
-		return
-	}
-	run := refusals{time.Now(), time.Now()}
-	if before := peer.refusals.Load(); before != nil {
-		run.first = before.first
-	}
-	peer.refusals.Store(&run)
-}
-
-// hasStopped reports whether a peer's machine has refused dials for longer than a passing fault. A firewall
-// can do that too, so while there is a council, members must also have said since they began that it no longer signs its enroller.
-func (m *Mesh) hasStopped(peer *peer, run *refusals) bool {
-	asked := m.askedForPeers.Load()
-	missed := asked != nil && asked.at.After(run.first) && asked.date.Sub(time.UnixMilli(peer.signed.Load())) >= stoppedAfter
-	return run.last.Sub(run.first) >= timing.Settle && (missed || !m.HasQuorum())
+	signed   atomic.Int64                     // the latest time in its enrollers, in milliseconds; followed only while it is doubted
 }
 
 // Lists reports whether the roster has a key as another portal's.

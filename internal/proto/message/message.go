@@ -37,6 +37,7 @@ const (
 	KindOfferLog       Kind = 91
 	KindOfferRoster    Kind = 12
 	KindOfferDirectory Kind = 13
+	KindPulse          Kind = 11
 	// To gateways, for relays behind NAT.
 	KindCall    Kind = 14
 	KindCollect Kind = 15

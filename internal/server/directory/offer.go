@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -57,6 +58,9 @@ func (m *Mirror) Supply(ctx context.Context, g record.Gateway, portal record.Sig
 	}
 	return err
 }
+
+// Gateway is [Source.Gateway].
+func (m *Mirror) Gateway(g record.Gateway) *gatewayhttp.Client { return m.source.Gateway(g) }
 
 // OfferLog answers the questions that a restore has left at a gateway for a portal. Any goroutine may call it.
 func (m *Mirror) OfferLog(ctx context.Context, g record.Gateway, portal record.Signer, log blocklog.Reader) error {

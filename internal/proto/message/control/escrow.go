@@ -40,9 +40,13 @@ func (s *Search) Code(c *wire.Codec) { s.Relay.Code(c) }
 type Lead struct {
 	Part   TagPart
 	Escrow *Escrow
+	Portal record.Key // the relay's
 }
 
 func (l *Lead) Code(c *wire.Codec) {
 	l.Part.Code(c)
 	wire.Option(c, &l.Escrow)
+	if !c.Reading() || c.More() { // A member of revision 4 does not say.
+		l.Portal.Code(c)
+	}
 }
