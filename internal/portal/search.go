@@ -70,16 +70,19 @@ func (p *portal) search(ctx context.Context, key record.Key) {
 		return
 	}
 	p.peers.HasVanished(itsPortal) // to have the gateways asked
-	wait := timing.Failover - timing.SearchAfter
-	for began := time.Now(); time.Since(began) < timing.Minute && p.mayBeAtSibling(key); {
-		found, refused := p.seek(ctx, &uplink.Look{Relay: key, Contact: contact, Wait: liveness.MaxLook})
-		missed := found.Sighting == uplink.Missed || found.Sighting == uplink.Unchecked
-		if !missed || !refused && !p.peers.HasVanished(itsPortal) {
+	wait, began := timing.Failover-timing.SearchAfter, time.Now()
+	for end := began.Add(timing.Minute); time.Now().Before(end) && p.mayBeAtSibling(key); {
+		seen, refused := p.seek(ctx, &uplink.Look{Relay: key, Contact: contact, Wait: liveness.MaxLook})
+		vanished := p.peers.HasVanished(itsPortal)
+		switch {
+		case refused:
+		case seen.Sighting == uplink.Reached || !vanished:
 			host.Sleep(ctx, timing.WatchLife) // or its clients could have it dialled without a break
 			return
-		}
-		if !refused { // It may be starved, which only its own portal knew.
+		case seen.Sighting == uplink.Missed: // It may be starved, which only its own portal knew.
 			wait = liveness.StarvedWait - timing.SearchAfter
+		default: // This portal cannot show that its own line works.
+			began = time.Now()
 		}
 		if time.Since(began) >= wait && p.council.AgreedOn(key) != nil {
 			events := control.Events{{Change: control.GivenUp, Relay: key, Asked: true}}

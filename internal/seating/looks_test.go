@@ -337,3 +337,25 @@ func TestWhoeverRulesOutUDPIsGivenARelayThatOthersLeftIfThereIsNoOther(t *testin
 		t.Error("it got carrier", r.Carrier)
 	}
 }
+
+// Bug 4701.
+func TestASuccessorThatCannotRegisterAtAFullPortalIsReplacedAtOnce(t *testing.T) {
+	for _, registered := range []bool{false, true} {
+		n := found(t, 400, 8000)
+		n.pass(time.Minute)
+		home := n.oldestHomes(1)[0]
+		n.kill(home)
+		first := n.homes.get(home).last()
+		if registered {
+			n.Used(home, first.Key)
+		}
+		n.SetUnsaving(map[Key]bool{first.Portal: true})
+		n.pass(2 * n.set.Warmup)
+		if n.NeedsRefill(home) {
+			n.Refill(home)
+		}
+		if now := n.homes.get(home).last(); registered != (now == first) || !registered && now.Portal == first.Portal {
+			t.Errorf("registered is %v, and it is replaced: %v", registered, now != first)
+		}
+	}
+}

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
+	"example.com/hopscotch/internal/testbed/tier"
 )
 
 // The relay cannot leave a portal that the council does not hear, and its user keeps asking about it.
@@ -40,14 +42,76 @@ func TestARelayThatDiesWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
 	})
 }
 
+// Bug 463.
 func TestARelayThatLosesPowerWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
 	t.Parallel()
-	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+	losePowerWithThePortal(t, testbed.Plan{})
+}
+
+func TestARelayBehindNATThatLosesPowerWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 463, "has no successor")
+	losePowerWithThePortal(t, testbed.Plan{Carrier: kinds.Punched})
+}
+
+func losePowerWithThePortal(t *testing.T, plan testbed.Plan) {
+	testbed.Run(t, plan, func(w *testbed.World) {
 		relay := w.People[0].Relay()
 		testbed.Servers{w.FirstPortal(relay), relay}.PowerOff()
 		if time.Sleep(timing.Minute); w.Cost().Successors == 0 {
 			w.T.Error("the home has no successor")
 		}
+	})
+}
+
+// In each the relay is sound, its user is blocked and keeps asking, and just one sign of that is left.
+func TestAnySignOfARelayOrOfItsPortalKeepsASearcherFromGivingItUp(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	drop := memnet.Fault{Drop: true}
+	for name, fault := range map[string]func(w *testbed.World, relay, own, sibling *testbed.Server){
+		"it answers the searcher, and cannot attach": func(w *testbed.World, relay, own, sibling *testbed.Server) {
+			w.Net.Impair(func(from, to netip.AddrPort) memnet.Fault {
+				return memnet.Fault{Drop: from.Addr() == relay.Addr.Addr() && from != relay.Addr && to.Addr() == sibling.Addr.Addr()}
+			})
+			own.PowerOff()
+		},
+		"one gateway hears its portal": func(w *testbed.World, relay, own, sibling *testbed.Server) {
+			w.Between(testbed.Servers{own, relay}, append(w.Members.But(), sibling, w.Gateways[0]), drop)
+		},
+		"only the members do, and it has stalled": func(w *testbed.World, relay, own, sibling *testbed.Server) {
+			w.Between(own, append(append(w.Relays.But(relay), sibling), w.Gateways...), drop)
+			w.Between(relay, sibling, drop)
+		},
+		"the searcher reaches no gateway": func(w *testbed.World, relay, own, sibling *testbed.Server) {
+			w.Between(testbed.Servers{own, relay}, append(w.Members.But(), sibling), drop)
+			w.Between(sibling, w.Gateways, drop)
+		},
+	} {
+		run(t, name, testbed.Plan{}, func(w *testbed.World) {
+			relay := w.People[0].Relay()
+			own := w.FirstPortal(relay)
+			fault(w, relay, own, w.Portals.But(own)[0])
+			w.Block(relay)
+			time.Sleep(2 * time.Minute)
+			if cost := w.Cost(); cost.Successors > 0 {
+				w.T.Errorf("it cost %+v", cost)
+			}
+		})
+	}
+}
+
+func TestARelayThatIsSilentForAWhileAsItsPortalLosesPowerKeepsItsHome(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		p := w.People[0]
+		relay := p.Relay()
+		w.FirstPortal(relay).PowerOff()
+		heal := w.CutOff(relay)
+		time.Sleep(40 * time.Second)
+		heal()
+		p.AwaitNewConnection(timing.Minute)
+		w.Expect(testbed.Cost{})
 	})
 }
 

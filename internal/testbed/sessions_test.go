@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
@@ -32,27 +33,43 @@ func TestARequestThatWaitedForTheLineIsNotPutOnALostSession(t *testing.T) {
 
 func TestAConnectionOutlastsABriefRefusalBetweenItsPortals(t *testing.T) {
 	t.Parallel()
-	outlastRefusal(t, 4*time.Second, false)
+	outlastRefusal(t, 4*time.Second, func(*testbed.World) {})
 }
 
 func TestAConnectionOutlastsALongRefusalBetweenItsPortals(t *testing.T) {
 	t.Parallel()
-	outlastRefusal(t, 20*time.Second, false)
+	outlastRefusal(t, 20*time.Second, func(*testbed.World) {})
 }
 
+// Bug 1702.
 func TestAConnectionOutlastsALongRefusalWhileTheCouncilIsDown(t *testing.T) {
 	t.Parallel()
-	outlastRefusal(t, 20*time.Second, true)
+	outlastRefusal(t, 20*time.Second, func(w *testbed.World) { w.Members.Kill() })
 }
 
-func outlastRefusal(t *testing.T, lasts time.Duration, councilDown bool) {
+// Bug 1702.
+func TestAConnectionOutlastsALongRefusalByAPortalThatOnlyGatewaysHear(t *testing.T) {
+	t.Parallel()
+	outlastRefusal(t, 20*time.Second, func(w *testbed.World) {
+		w.Between(w.FirstPortal(w.People[0].Relay()), w.Members, memnet.Fault{Reset: true})
+	})
+}
+
+func TestAConnectionOutlastsALongRefusalByAPortalThatNobodyHears(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 1702, "the connection broke")
+	outlastRefusal(t, 20*time.Second, func(w *testbed.World) {
+		heal := w.Between(w.FirstPortal(w.People[0].Relay()), append(w.Members.But(), w.Gateways...), memnet.Fault{Reset: true})
+		time.AfterFunc(20*time.Second, heal)
+	})
+}
+
+func outlastRefusal(t *testing.T, lasts time.Duration, meanwhile func(*testbed.World)) {
 	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
 		p := w.People[0]
 		leaveFirstPortal(w, p)
 		p.AwaitRelay(failoverWithin)
-		if councilDown {
-			w.Members.Kill()
-		}
+		meanwhile(w)
 		heal := w.Between(w.Portals[0], w.Portals[1], memnet.Fault{Reset: true})
 		time.Sleep(lasts)
 		heal()

@@ -6,8 +6,10 @@
 
 **Cause.** The client had yet to notice, so the stream belongs to the old session, which waits two minutes for its portal.
 
-**Not fixed.** The request cannot be sent again, since the site may have acted on it. A client could reset each stream whose opening the old portal has not acknowledged, once it has moved. That would also end some that were opened in the last round trip before a short cut, against D31. It has not been built.
+**The choice.** The request cannot be sent again, since the site may have acted on it, and the client cannot tell a request that was lost from one whose acknowledgement was. So such a stream must count either as open, and wait, or as new, and not. To ask the portal before each opening would settle it, for one more round trip on every connection.
 
-The client cannot tell a request that was lost from one whose acknowledgement was, so no rule that acts after the request has left can keep both promises. One that acts before can: wait for an answer from the portal before opening each stream, and open it elsewhere if none comes. That adds a round trip to every connection, whose first byte now takes one. It has not been built either.
+**Fix.** A stream is open once its portal has acknowledged anything that was sent after it began. Until then its application has had no sign either, as with a connection that is still being made. It is reset once the client has been at another portal for 8 s (six times its patience, on a slow line) in which that answered and the old one did not. Applications then try again, as after any failed connection. No message changes.
 
-**Test.** `TestAConnectionThatIsOpenedJustAfterACutDoesNotWaitForThatPortal`, which is expected to fail. The audit's schedule is not marked, and still fails.
+**Cost.** A connection that was opened in the last round trip before a cut of 10 s to two minutes used to go on afterwards, and now fails.
+
+**Test.** `TestAConnectionThatIsOpenedJustAfterACutDoesNotWaitForThatPortal`, which was marked.

@@ -6,7 +6,6 @@ Models that had not written the code tested 259a0610, and read its journal and m
 
 | bug | cause | suggested fix |
 |---|---|---|
-| 4600, 4602 | A portal drops a relay's grants when it withdraws or is found gone, whether or not the council can be told. Its rounds take the council to be there if it answers a bare ping | Drop grants only as the loss is reported to a council that can decide |
 | 4601 | A node mends its "lost" mark only once the council has set its clock | Note five intact disks without a clock |
 | 4201 | Each race of a lookup gets a fresh 10 s in the tunnel | One budget for the whole lookup |
 | 4603 | A lookup has three rounds, each begun at one gateway | Ask for the missing replicas through every gateway |
@@ -14,7 +13,7 @@ Models that had not written the code tested 259a0610, and read its journal and m
 | 4253 | An answer is allowed a second for each 4 KiB that is unacknowledged | Call the lifeline at the usual time, and keep the allowance only for evidence |
 | 4651 to 4655 | Trials failed in one or two runs of two or three. None was traced | |
 
-`TestARelayThatRestartsCleanlyWithoutTheCouncilIsListedAgain` is marked for 4600. Our test for 4602, with one member down and another's disk lost, did not show it on the fake clock.
+4600 and 4602 are [fixed](4602-grants-dropped-for-nobody.md).
 
 ## Admitted in earlier entries, and only read
 

@@ -8,6 +8,6 @@
 
 **Not built.** Having it say that it has stalled, which needs no new rule. Its people who are blocked would then be given successors after 4 minutes, and a network with one portal would refuse every move.
 
-**Left.** A successor that is seated in the seconds before the disk's first failed write still waits 4 minutes, if no sibling has room.
+**A successor that was seated just before** the disk's first failed write still waited 4 minutes. The council now gives it up when a client asks, if its portal cannot save, no member has seen it register in 5 s, and another can be had. The home was never shown it, so that reveals nothing more. The portal does not do this itself, since it cannot know whether any other could do better, and would use up the home's budget.
 
-**Tests.** `TestNoRelayIsSeatedAtAPortalThatCannotSave` and `TestAPortalThatCannotSaveIsPassedOverOnlyIfAnotherCan`.
+**Tests.** `TestASuccessorThatCannotRegisterAtAFullPortalIsReplacedAtOnce`, `TestNoRelayIsSeatedAtAPortalThatCannotSave` and `TestAPortalThatCannotSaveIsPassedOverOnlyIfAnotherCan`.

@@ -801,3 +801,6 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
 - [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.
 - [5402](5402-no-effort-buys-a-rare-look.md) A censor could aim costly vouchers at a rare look; why 5092 and 4365 stay open.
+- [4602](4602-grants-dropped-for-nobody.md) A relay's grants were dropped though no council could replace it (also 4600).
+- [5440](5440-sent-to-a-failing-relay.md) People were sent to a relay that its portal doubted.
+- [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience.

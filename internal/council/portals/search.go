@@ -26,7 +26,7 @@ func (f *Feed) Search(req *message.RawRequest) message.Reply {
 	var share *blssign.Share
 	var searchers []record.Key
 	f.View(func(s *state.State) {
-		lead.Portal = s.PortalOf(q.Relay)
+		lead.Portal = s.Seating().PortalOf(q.Relay)
 		searchers, share, lead.Part.Sharing = s.Searchers(q.Relay), s.Key().Share(f.Seed), s.Key().Sharing()
 	})
 	if share == nil || !slices.Contains(searchers, portal.Key) || !asked {

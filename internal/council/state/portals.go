@@ -145,12 +145,6 @@ func (s *State) hearPortals() {
 	}
 }
 
-// PortalOf returns the portal that a relay is enrolled at, or zero.
-func (s *State) PortalOf(relay record.Key) record.Key {
-	status, _ := s.seating.Relay(relay)
-	return status.Portal
-}
-
 // Searchers returns the portals that may now learn a relay's address, and give it up, because its own is
 // silent. They are the two siblings that its own would have asked to be witnesses, among those that are heard.
 func (s *State) Searchers(relay record.Key) (siblings []record.Key) {

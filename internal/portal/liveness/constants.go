@@ -79,10 +79,12 @@ const (
 	stallGrowth = 4
 	// One that is starved may do so for StarvedWait, which leaves the rest of the minute for its successor. It is starved once it has
 	// kept saying so for sustained, with no gap of wordGap. One stall, as at a start, is no starvation. The worse that gets, the less
-	// it can say. So its word covers any trial that begins within starvedMemory, to the end.
+	// it can say. So its word covers, to the end, any trial that begins within starvedMemory,
+	// unless it has meanwhile answered promptly and had nothing to say for wellAfter.
 	sustained     = 2 * time.Second
 	wordGap       = timing.Settle
-	starvedMemory = timing.Minute / 2
+	starvedMemory = timing.Minute
+	wellAfter     = wordGap - time.Second
 	StarvedWait   = timing.Minute - 3*timing.Settle
 	// A machine that acknowledges sooner than nearby, or than half a relay's quickest answer, may be a proxy on the way to it.
 	nearby = time.Millisecond

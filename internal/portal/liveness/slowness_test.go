@@ -240,6 +240,17 @@ func TestARelayThatIsKnownToBeStarvedIsKept(t *testing.T) {
 			b.step(liveness.Strained{Relay: r.key, Drops: true, For: 2 * s})
 			b.standStill(r, d)
 		},
+		"by a word that it has since been too starved to repeat": func(b *bench, r *host, d time.Duration) { // Bug 5441.
+			b.saysStarved(r, 3)
+			b.standStill(r, 8*s)
+			b.wait(8*s+100*ms, r)
+			b.standStill(r, d)
+		},
+		"by its word, though nobody has asked since": func(b *bench, r *host, d time.Duration) { // Bug 5441.
+			b.step(liveness.Strained{Relay: r.key, Drops: true, For: 2 * s})
+			b.wait(15 * s)
+			b.standStill(r, d)
+		},
 		"by its machine": func(b *bench, r *host, d time.Duration) { b.machineAcknowledges(r, r.rtt, d) },
 	} {
 		for _, with := range []company{sibling, standby, siblingDown, lone} {
@@ -309,6 +320,24 @@ func TestAStarvedPortalTakesNoSilenceForEvidence(t *testing.T) {
 	}
 	b.lost = 0
 	b.loses(b.relays[0], liveness.Gone, 0, 3*s)
+}
+
+func TestAPortalThatLosesAFifthOfItsTimeCountsOnlyRefusalsAndConfirmedSilences(t *testing.T) {
+	for _, with := range []company{sibling, standby, siblingDown} {
+		b := newBench(t, 8, with)
+		b.lost = step / 4
+		b.wait(5 * s)
+		b.standStill(b.relays[0], timing.Settle-100*ms)
+		b.wait(time.Minute, b.relays[0])
+		b.noneLost()
+		b.stop(b.relays[1])
+		b.loses(b.relays[1], liveness.Gone, 0, timing.Failover+timing.Settle)
+		if b.relays[2].dies = b.now; with != siblingDown {
+			b.loses(b.relays[2], liveness.Gone, timing.Settle, 2*timing.Settle)
+		} else if b.wait(2*time.Minute, b.relays[2]); b.relays[2].gone != never {
+			t.Error("it judged a relay by a silence that no sibling confirmed")
+		}
+	}
 }
 
 // Bug 4361. The bound spares people a voucher, so it has no use while none of them is in doubt.

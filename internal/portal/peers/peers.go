@@ -61,7 +61,7 @@ type Mesh struct {
 	peers         sync.Map                   // of *peer, by key
 	askedForPeers atomic.Pointer[question]   // the last that an honest member answered
 	told          atomic.Pointer[time.Time]  // when a threshold of members last took its own enroller
-	wantsPulses   atomic.Pointer[time.Time]  // when HasVanished was last called
+	wantsPulses   atomic.Pointer[time.Time]  // when the gateways' word on a peer was last wanted
 	pulses        atomic.Pointer[pulseCount] // the latest
 
 	mu      sync.Mutex

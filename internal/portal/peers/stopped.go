@@ -50,17 +50,26 @@ func (m *Mesh) doubted() (keys []record.Key) {
 
 // hasStopped reports whether a peer's machine has refused dials for longer than a passing fault. A firewall can do that too.
 func (m *Mesh) hasStopped(peer *peer, run *refusals) bool {
+	m.wantsPulses.Store(new(time.Now()))
 	if run.last.Sub(run.first) < timing.Settle {
 		return false
 	}
-	return m.membersMiss(peer, run.first) || !m.HasQuorum() && m.gatewaysMiss(peer, run.first.Add(control.PulseLife))
+	// Either kind of witness may be out of reach, and then the other will do.
+	byMembers, count := m.membersMiss(peer, run.first), m.pulses.Load()
+	if count == nil || count.at.Before(run.first.Add(control.PulseLife)) {
+		return byMembers && time.Since(run.first) > timing.Settle+pulseTimeout
+	}
+	return !count.running[peer.key] && (byMembers || !m.HasQuorum())
 }
 
 // HasVanished reports whether this portal, the members and the gateways all miss another. Keep calling it, since only that has gateways asked.
 func (m *Mesh) HasVanished(key record.Key) bool {
 	m.wantsPulses.Store(new(time.Now()))
-	peer, lately := m.peer(key), time.Now().Add(-timing.Settle)
-	return peer != nil && peer.doubted() && m.membersMiss(peer, lately) && m.gatewaysMiss(peer, lately)
+	peer, count, lately := m.peer(key), m.pulses.Load(), time.Now().Add(-timing.Settle)
+	if peer == nil || count == nil || count.at.Before(lately) {
+		return false
+	}
+	return peer.doubted() && !count.running[key] && m.membersMiss(peer, lately)
 }
 
 // membersMiss reports whether enough members to include an honest one, asked about a peer since some time, had nothing fresh from it.
@@ -76,11 +85,6 @@ func (m *Mesh) membersMiss(peer *peer, since time.Time) bool {
 type pulseCount struct {
 	at      time.Time // when it was sent
 	running map[record.Key]bool
-}
-
-func (m *Mesh) gatewaysMiss(peer *peer, since time.Time) bool {
-	count := m.pulses.Load()
-	return count != nil && count.at.After(since) && !count.running[peer.key]
 }
 
 // Pulse sends pulses until ctx ends, whenever the council may not be hearing this portal, or it needs the gateways' word on another.
@@ -99,7 +103,7 @@ func (m *Mesh) Pulse(ctx context.Context) {
 	defer sending.Wait()
 	for m.told.Store(new(time.Now())); host.Sleep(ctx, control.PulseEvery); {
 		var gateways []record.Gateway
-		if wanted := m.wantsPulses.Load(); time.Since(*m.told.Load()) > signEvery+control.PulseEvery/4 || wanted != nil && time.Since(*wanted) < timing.GiveUp || !m.HasQuorum() {
+		if m.needsPulses() {
 			gateways = m.Network.Roster().Gateways
 		}
 		keepOnly(gateways)
@@ -114,6 +118,11 @@ func (m *Mesh) Pulse(ctx context.Context) {
 			sending.Go(func() { m.sendPulse(ctx, to) })
 		}
 	}
+}
+
+func (m *Mesh) needsPulses() bool {
+	wanted, unheard := m.wantsPulses.Load(), time.Since(*m.told.Load()) > signEvery+control.PulseEvery/4
+	return unheard || !m.HasQuorum() || wanted != nil && time.Since(*wanted) < timing.GiveUp
 }
 
 // sendPulse waits for every gateway, since any may be the only one that hears a peer.
