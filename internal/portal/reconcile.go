@@ -260,5 +260,5 @@ func (p *portal) event(r *relay, change control.Change, now time.Time) control.E
 	case change == control.Gone:
 		p.count.gone.Inc()
 	}
-	return control.Event{Change: change, Relay: r.key, Asked: p.liveness.Watched(r.key)}
+	return control.Event{Change: change, Relay: r.key, Asked: p.liveness.Watched(r.key), Refused: r.stopped}
 }

@@ -42,6 +42,7 @@ type relay struct {
 	judged      time.Time // when it was last found lost
 	unreported  bool      // the council has yet to be told of that
 	toldFailing time.Time // when the last trial began of which the council was told
+	stopped     bool      // its machine then refused connections, and it had no uplink
 	spent       bool      // it last withdrew because its monthly cap was used up
 
 	drained    time.Time     // when it came from a sibling that drains

@@ -61,7 +61,7 @@ type absence uint8
 const (
 	present   absence = iota
 	silent            // its portal found it gone
-	withdrawn         // it said that it was leaving
+	withdrawn         // it said that it was leaving, or its machine that it had stopped
 	orphaned          // its portal has not been heard for Settings.Orphan epochs
 	givenUp           // it may be alive, but has not been shown to serve
 	unheard           // it was given up while its portal was silent, so nothing at all is known of it
@@ -146,10 +146,13 @@ func (s *State) Gone(key, portal Key, asked bool) error {
 }
 
 // Withdraw is Gone, for a relay that has said it is leaving. It may come back.
-func (s *State) Withdraw(key, portal Key) error {
+func (s *State) Withdraw(key, portal Key) error { return s.Stopped(key, portal, true) }
+
+// Stopped is Gone, for a relay whose machine says that it no longer runs. Nobody has knocked it offline, so it is as if it had withdrawn.
+func (s *State) Stopped(key, portal Key, asked bool) error {
 	r, err := s.reportedRelay(key, portal)
 	if err == nil {
-		s.lose(r, withdrawn, true)
+		s.lose(r, withdrawn, asked)
 	}
 	return err
 }

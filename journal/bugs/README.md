@@ -804,3 +804,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4602](4602-grants-dropped-for-nobody.md) A relay's grants were dropped though no council could replace it (also 4600).
 - [5440](5440-sent-to-a-failing-relay.md) People were sent to a relay that its portal doubted.
 - [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience.
+- [5442](5442-other-homes-deaths.md) Other homes' deaths cost a voucher (open for silent ones).

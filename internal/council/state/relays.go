@@ -65,6 +65,8 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		err = s.seating.GiveUp(e.Relay, portal.Key)
 	case e.Change == control.Spent:
 		err = s.seating.Spend(e.Relay, portal.Key)
+	case e.Change == control.Gone && e.Refused && s.Follows(seating.Revision5Rules):
+		err = s.seating.Stopped(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Gone:
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Withdrawn:

@@ -256,8 +256,8 @@ const (
 	Gone
 	// Withdrawn: it said that it was leaving.
 	Withdrawn
-	// PortClosed: it is alive, but its port fails its probes. It leaves the reserve; if it
-	// has a home, nothing changes.
+	// PortClosed: it may be alive, but is failing. It leaves the reserve; if it has homes,
+	// they keep it, and take no more people.
 	PortClosed
 	// GivenUp: it may be alive, but has not served for timing.GiveUp while its portal was healthy. It
 	// counts as gone until it is Attached again. Its homes' successors are charged to the portal's budget too.
@@ -313,6 +313,8 @@ type Event struct {
 	Change Change
 	Relay  record.Key
 	Asked  bool // a client is waiting for this
+	// Refused, only when Gone, says that its machine has ended its uplink and refuses connections. So it was not flooded.
+	Refused bool
 
 	// Only when Attached:
 	Attachment uint64 // drawn at random whenever the relay attaches, or is found gone
@@ -349,5 +351,9 @@ func (e *Event) Code(c *wire.Codec) {
 		c.Bytes(&e.ContactBackup, message.MaxToken)
 		e.Consent.Code(c)
 	}
-	c.Bool(&e.IPv6)
+	if e.Change == Gone {
+		c.Bool(&e.Refused)
+	} else {
+		c.Bool(&e.IPv6)
+	}
 }
