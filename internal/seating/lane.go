@@ -344,7 +344,7 @@ func (s *State) maintainLane(lane int) {
 		onIPv4 := func(h *home) bool { return onIPv4.has(h.last()) }
 		replaced := slices.ContainsFunc(options.homes(options.isBest), onIPv4)
 		for _, h := range options.homes(mayClose) {
-			if replaced || !onIPv4(h) {
+			if (replaced || !onIPv4(h)) && !s.awaitsPortal(h) {
 				s.closeHome(h)
 			}
 		}
@@ -352,6 +352,13 @@ func (s *State) maintainLane(lane int) {
 	if stocked {
 		s.openAhead(lane, on, width-options.withRoom)
 	}
+}
+
+// awaitsPortal reports whether an open home that has room stays open, though its portal is silent. Whoever
+// can silence portals in turn could otherwise have homes drawn again, for no credit, until they were at the one that it spares.
+func (s *State) awaitsPortal(h *home) bool {
+	r := h.last()
+	return s.rules >= Revision5Rules && h.joined < s.VouchersPerHome(h.lane) && !r.maybeBlocked && s.silent[r.Portal] && !s.longSilent(r.Portal)
 }
 
 // closeHome closes h to new identities for good (but see lastResort and triedHome), and dissolves it if it has none.

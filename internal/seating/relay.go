@@ -254,8 +254,7 @@ func (s *State) revive(r *relay) {
 	if !failedOver && s.now >= s.founding {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
-	// A new key does not make an address unknown.
-	r.exposed = s.exposedAt(r.Address) > 0
+	r.exposed = s.isKnown(r.Address)
 	s.updateState(r)
 	for _, h := range r.homes {
 		s.reseat(h)
@@ -320,6 +319,7 @@ func (s *State) forget(r *relay) {
 		h.held = without(h.held, r)
 	}
 	s.recent = without(s.recent, r)
+	s.noteKnown(r)
 	s.markChanged(r)
 	s.unindex(r)
 	s.relays.remove(r.Key)

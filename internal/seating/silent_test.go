@@ -213,6 +213,11 @@ func floodInTurn(t *testing.T, effect func(*State, map[Key]bool)) {
 	}
 }
 
+// Bug 3493.
+func TestSilencingPortalsInTurnDoesNotGatherOpenHomesAtAnother(t *testing.T) {
+	floodInTurn(t, (*State).SetSilent)
+}
+
 func TestStrainingPortalsInTurnDoesNotGatherOpenHomesAtAnother(t *testing.T) {
 	floodInTurn(t, (*State).SetStrained)
 }

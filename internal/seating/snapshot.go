@@ -21,7 +21,7 @@ const identitySize = 29
 
 // Size is about the length of a snapshot. It is the same for equal states.
 func (s *State) Size() int {
-	return identitySize*s.identities.Len() + armingSize*s.armed.Len() + s.sizeOfSeats()
+	return identitySize*s.identities.Len() + armingSize*s.armed.Len() + knownSize*s.known.Len() + s.sizeOfSeats()
 }
 
 func (s *State) sizeOfSeats() int {
@@ -43,32 +43,36 @@ func (s *State) Snapshot() []byte {
 }
 
 // Save writes what Snapshot returns.
-func (s *State) Save(w io.Writer) error { return s.saver(&s.identities.Rows, &s.armed.Rows)(w) }
+func (s *State) Save(w io.Writer) error {
+	return s.saver(&s.identities.Rows, &s.armed.Rows, &s.known.Rows)(w)
+}
 
 // Freeze returns a Save for the state as it stands, which may run while the state changes.
 // It takes no time for each identity.
 func (s *State) Freeze() func(io.Writer) error {
-	return s.saver(s.identities.Freeze(), s.armed.Freeze())
+	return s.saver(s.identities.Freeze(), s.armed.Freeze(), s.known.Freeze())
 }
 
-func (s *State) saver(identities *table.Rows[identity], armed *table.Rows[arming]) func(io.Writer) error {
+func (s *State) saver(identities *table.Rows[identity], armed *table.Rows[arming], known *table.Rows[uint32]) func(io.Writer) error {
 	var pooled [MaybeBlocked + 1][]*relay
 	for st := range pooled {
 		pooled[st] = s.pooled(RelayState(st))
 	}
 	head := wire.Append(make([]byte, 0, s.sizeOfSeats()), wire.Func(func(c *wire.Codec) { coder{c, s}.head() }))
 	tail := wire.Marshal(wire.Func(func(c *wire.Codec) { coder{c, s}.tail(&pooled) }))
-	arms := s.rules >= Revision4Rules
+	rules := s.rules
 	return func(w io.Writer) error {
-		err := saveRows(w, head, identities, coder.identity)
-		if err != nil {
+		if err := saveRows(w, head, identities, coder.identity); err != nil {
 			return err
 		}
-		if arms {
-			return saveRows(w, tail, armed, coder.arming)
+		if rules < Revision4Rules {
+			_, err := w.Write(tail)
+			return err
 		}
-		_, err = w.Write(tail)
-		return err
+		if err := saveRows(w, tail, armed, coder.arming); err != nil || rules < Revision5Rules {
+			return err
+		}
+		return saveRows(w, nil, known, coder.known)
 	}
 }
 
@@ -103,6 +107,9 @@ func Restore(set Settings, snapshot []byte) (*State, error) {
 		c.tail(&pooled)
 		if s.rules >= Revision4Rules {
 			readRows(c, &s.armed, coder.arming)
+		}
+		if s.rules >= Revision5Rules {
+			readRows(c, &s.known, coder.known)
 		}
 	}
 	if err := wire.Unmarshal(snapshot, wire.Func(read)); err != nil {

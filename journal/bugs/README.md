@@ -805,3 +805,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5440](5440-sent-to-a-failing-relay.md) People were sent to a relay that its portal doubted.
 - [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience.
 - [5442](5442-other-homes-deaths.md) Other homes' deaths cost a voucher (open for silent ones).
+- [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
