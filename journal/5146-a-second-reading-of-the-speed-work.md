@@ -1,6 +1,6 @@
 # 5146: a second reading of the speed work's tests, and of new limits
 
-**What was done.** The three clauses that are not limits are open bugs again: 4364, 4368 and the new 5147. The three looser tests have not been restored yet.
+**What was done.** The three clauses that are not limits are open bugs again: 4364, 4368 and the new 5147. The three looser tests are as strict again, in the ways that the table asks.
 
 A model that wrote none of it compared 80a0138d with 8d042435. Runs were on the fake clock, with schedules that are not committed.
 

@@ -9,7 +9,7 @@ In both, the portal that lives can still reach somebody: the gateways. Nobody as
 
 ## The design
 
-A portal that the members may not be hearing sends each gateway a signed pulse every second. So does one that wants word of a peer. The answer lists the portals heard in the last 3.5 s, by the gateway's own steady clock.
+A portal that the members may not be hearing sends each gateway a signed pulse every second. So does one that wants word of a peer. It names the peers that it misses, and the answer lists those heard in the last 3.5 s, by the gateway's own steady clock.
 
 | act | needs |
 |---|---|
@@ -45,6 +45,6 @@ A lead now names the relay's portal, which the searcher takes from enough member
 - **463, with no controls.** A searcher with no relays cannot show that its own line works.
 - **1702, if nobody hears the portal.** Every party then sees what a killed portal shows.
 
-**Cost.** Nothing in calm. In an outage of the council, one request a second from each portal to each gateway.
+**Cost.** Nothing in calm. In an outage of the council, one request a second from each portal to each gateway, on a connection that it keeps: by count, 225 small requests and signature checks a second at a gateway of the largest network. A first form listed every portal in each answer, which would have been 1.6 MB a second there.
 
 **Tests.** `TestARelayThatLosesPowerWithItsPortalIsReplacedWithinTheMinute` and `TestAConnectionOutlastsALongRefusalWhileTheCouncilIsDown` were marked. `TestASearcherThatHasLostItsPathGivesUpNoRelay`, which undid the first attempt, passes unchanged. `TestAnySignOfARelayOrOfItsPortalKeepsASearcherFromGivingItUp` leaves each witness alone in turn. The first and third remainders have marked tests.

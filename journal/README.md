@@ -393,6 +393,7 @@ Read these first.
 - [5146](5146-a-second-reading-of-the-speed-work.md) A second reading of the speed work's tests, and of three new limits that were not limits.
 - [5142](5142-a-second-reading-of-the-tests.md) A second reading of the tests that changed in revision 5: thirteen were looser.
 - [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
+- [5641](5641-a-skew-for-each-run.md) A relay that cannot trust the time has its flights dated by a random skew.
 - [5640](5640-who-misses-a-portal.md) Gateways witness a portal that the council does not hear, so silence can count when nobody does.
 - [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
 - [5280](5280-the-time-that-a-portal-could-not-watch.md) A late portal makes up only for the time that it could not watch, and finds a death in 6 to 7 s and not 32 to 41.

@@ -132,6 +132,10 @@ type ListenConfig struct {
 	// certainly ended, or the zero time while none is known. See [ReplayFilter].
 	NotBefore func() time.Time
 
+	// Skew, if not zero, must be from [NewSkew], and be no other listener's. A flight whose timestamp is that far
+	// out was made for this run, whatever the clocks say. So it is admitted without NotBefore.
+	Skew time.Duration
+
 	// Premature, if not nil, outlasts the listener.
 	Premature Premature
 

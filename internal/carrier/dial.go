@@ -28,6 +28,9 @@ type Dialer struct {
 	// this gets through at its first flight, even to a listener that has just started.
 	Span func() timebound.Span
 
+	// Skew is added to its timestamps, for a listener that has asked for that: see [ListenConfig.Skew].
+	Skew time.Duration
+
 	// Shape, if not zero, replaces the one that follows from the route's secret.
 	// A relay gives its own when it dials an ingress, whose secret all relays share.
 	Shape Shape
@@ -89,7 +92,7 @@ func (f *Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error)
 func (d Dialer) timestampOnceConnected(seen time.Time) time.Time {
 	timestamp := d.Timestamp(seen)
 	if n := d.Attempt - 1; d.Span != nil && n > Timestamps && n%Timestamps == 1 {
-		if woken := d.Span().Latest.Add(-backdating); woken.After(timestamp) {
+		if woken := d.Span().Latest.Add(d.Skew - backdating); woken.After(timestamp) {
 			return woken
 		}
 	}
@@ -97,7 +100,9 @@ func (d Dialer) timestampOnceConnected(seen time.Time) time.Time {
 }
 
 // Timestamp returns this attempt's timestamp, given the route's Seen.
-func (d Dialer) Timestamp(seen time.Time) time.Time {
+func (d Dialer) Timestamp(seen time.Time) time.Time { return d.date(seen).Add(d.Skew) }
+
+func (d Dialer) date(seen time.Time) time.Time {
 	n := max(d.Attempt-1, 0)
 	if d.Span != nil {
 		if span := d.Span(); span.Known() {

@@ -3,6 +3,7 @@ package carrier
 import (
 	"crypto/rand"
 	"math"
+	mathrand "math/rand/v2"
 	"sync"
 	"time"
 )
@@ -13,6 +14,9 @@ const (
 
 	// clockStep is the least jump that counts as the clock having been set.
 	clockStep = 100 * time.Millisecond
+
+	// skewedLife is how old a skewed flight may be.
+	skewedLife = time.Hour
 )
 
 // A FlightID is random, and is authenticated along with its flight's timestamp.
@@ -22,6 +26,12 @@ type FlightID [8]byte
 func NewFlightID() (id FlightID) {
 	rand.Read(id[:])
 	return id
+}
+
+// NewSkew draws a [ListenConfig.Skew]. It takes any date of this century to one in the two before 1970, which no flight has otherwise.
+func NewSkew() time.Duration {
+	const year = 365 * 24 * time.Hour
+	return -130*year - mathrand.N(160*year)
 }
 
 // Premature keeps the flights that were ignored because they were dated ahead. A later run would admit their replays once that date had come.
@@ -43,12 +53,13 @@ type Premature interface {
 // that are slightly ahead. It answers those only once their time has come: see [ReplayFilter.Early].
 //
 // A clock that is behind dates the start too early, so a listener whose clock may be
-// must give [ListenConfig.NotBefore]. The filter cannot tell a copy from the original: if the
+// must give [ListenConfig.NotBefore], and while it cannot, admits only flights with its [ListenConfig.Skew]. The filter cannot tell a copy from the original: if the
 // copy arrives first, that is the one that is answered.
 type ReplayFilter struct {
 	now       func() time.Time
 	leeway    time.Duration
 	notBefore func() time.Time
+	skew      time.Duration
 	premature Premature
 	started   time.Time // only its monotonic reading is used
 
@@ -69,7 +80,7 @@ const never = math.MinInt64
 // NewReplayFilter returns the filter for a listener that has just bound its address.
 func (cfg ListenConfig) NewReplayFilter() *ReplayFilter {
 	f := &ReplayFilter{
-		now: cfg.Now, leeway: cfg.Leeway, notBefore: cfg.NotBefore, premature: cfg.Premature,
+		now: cfg.Now, leeway: cfg.Leeway, notBefore: cfg.NotBefore, skew: cfg.Skew, premature: cfg.Premature,
 		started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never,
 	}
 	if f.premature != nil {
@@ -93,6 +104,9 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 	if f.notBefore != nil {
 		floor := f.notBefore()
 		inThisRun = inThisRun && !floor.IsZero() && !timestamp.Before(floor)
+	}
+	if meant := timestamp.Add(-f.skew); f.skew != 0 && now.Sub(meant).Abs() < skewedLife {
+		timestamp, inThisRun = meant, !meant.After(now.Add(f.leeway))
 	}
 	if _, replayed := f.seen[id]; replayed {
 		return false

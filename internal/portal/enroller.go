@@ -100,8 +100,10 @@ func (p *portal) newDesk() *enroller.Desk {
 			defer p.mu.Unlock()
 			return p.hasRoom(key, contact)
 		},
-		Call: func(ctx context.Context, from *host.Host, contact *record.Contact) error {
-			return p.provesKey(ctx, p.dialer(from), contact, 0)
+		Call: func(ctx context.Context, from *host.Host, contact *record.Contact, skew time.Duration) error {
+			dialer := p.dialer(from)
+			dialer.Skew = skew
+			return p.provesKey(ctx, dialer, contact, 0)
 		},
 	})
 }

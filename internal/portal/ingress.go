@@ -226,12 +226,12 @@ func (a *attachment) takeShortage(purpose uplink.Purpose, stream net.Conn) {
 	word := liveness.Strained{Relay: a.relay.key, Drops: purpose == uplink.Starved}
 	a.observe(word)
 	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	uplink.Send(stream, new(uplink.Count)) // One of revision 4 never says, and waits for this.
 	var seconds uplink.Count
 	if word.Drops && uplink.Receive(stream, &seconds, uplink.MaxHello) == nil && seconds > 1 {
 		word.For = time.Duration(seconds-1) * time.Second
 		a.observe(word)
 	}
-	uplink.Send(stream, new(uplink.Count))
 }
 
 // resize takes the number of users that the relay now bears, and echoes it. The next review tells the council.

@@ -104,3 +104,19 @@ func TestATokenCannotSendAnyRequestAsThePortal(t *testing.T) {
 		}
 	})
 }
+
+// Bug 5443. A relay of revision 4 does not say for how long, and tells of no refusal until it has the answer.
+func TestAStarvedRelaysWordIsAnsweredAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.newRelay(1)
+		u, err := uplink.RelayEnd(w.attachBare(r), uplink.Shape(r.Signer))
+		if err != nil {
+			w.Fatal(err)
+		}
+		defer u.Close()
+		began := time.Now()
+		if err := u.Call(w.Context(), uplink.Starved, nil, new(uplink.Count)); err != nil || time.Since(began) > time.Second {
+			w.Errorf("it took %v: %v", time.Since(began), err)
+		}
+	})
+}

@@ -137,8 +137,16 @@ func (r *relay) answers() bool {
 	return !from.IsZero() && from.Sub(r.clock.Now()) <= 2*timestampLeeway
 }
 
-// noTime tells the volunteer why it does not.
-const noTime = "the portal cannot confirm the time, so the relay cannot safely answer anyone until the network is back; unless the relay is new, or its data was lost or restored, check this machine's clock"
+// wantedSkew returns what those who dial must be told, while the relay has only a guess at the time. Otherwise it returns zero.
+func (in *instance) wantedSkew() time.Duration {
+	if in.answers() || !in.clock.IsSet() {
+		return 0
+	}
+	return in.skew
+}
+
+// noTime tells the volunteer of that.
+const noTime = "the portal cannot confirm the time, so until the network is back the relay answers only those who have looked it up again; unless the relay is new, or its data was lost or restored, check this machine's clock"
 
 // maxStatusLag is the longest round trip that excuses a late status. With uplink.MaxStatusDelay
 // it is under the 5 s of silence after which a relay whose uplink is open can be replaced.

@@ -163,13 +163,14 @@ func (in *instance) enrol(ctx context.Context) error {
 // enrolAt applies at one enroller, solving its puzzle if asked. It leaves the solution
 // in a, since that is valid at every enroller and for later tries.
 func (in *instance) enrolAt(ctx context.Context, enroller string, a *uplink.Application) error {
+	a.Skew = in.wantedSkew()
 	d, err := in.apply(ctx, enroller, a)
 	if errors.Is(err, errNoToken) {
 		in.reporter.set(Connecting, "solving the portal's puzzle, which admits a new relay", 0)
 		if a.Solution, err = puzzle.Solve(ctx, d.Puzzle[:], d.Price); err != nil {
 			return err
 		}
-		a.Puzzle = d.Puzzle
+		a.Puzzle, a.Skew = d.Puzzle, in.wantedSkew()
 		d, err = in.apply(ctx, enroller, a)
 	}
 	// An enroller that is too busy to check the solution names its price again.

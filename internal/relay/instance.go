@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
@@ -34,8 +35,9 @@ const (
 type instance struct {
 	*relay
 	Identity
-	secret            record.Seed // that the Identity derives from
-	addressFromPortal bool        // a portal reported the address, so it may change
+	secret            record.Seed   // that the Identity derives from
+	skew              time.Duration // of its listener
+	addressFromPortal bool          // a portal reported the address, so it may change
 	addressChanged    chan struct{}
 	askedToLeave      atomic.Pointer[uplink.Status] // that has yet to be acted on
 	portalsChanged    chan struct{}
@@ -73,7 +75,7 @@ type instance struct {
 }
 
 func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal bool) *instance {
-	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
+	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal, skew: carrier.NewSkew()}
 	in.addressChanged, in.revoked = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.portalsChanged, in.measured = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.full, in.refused = make(chan struct{}, 1), make(chan struct{}, 1)

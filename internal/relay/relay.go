@@ -256,7 +256,7 @@ func (r *relay) openInstance(ctx context.Context, first bool) (*instance, net.Li
 	}
 	ln, err := in.openDoor(carrier.ListenConfig{
 		Sockets: r.Host.Sockets(), Addr: r.listenAddr(), Meter: r.recognise,
-		Now: r.networkTime, NotBefore: r.notBefore, Premature: r.early, Refused: func() { host.Wake(in.refused) },
+		Now: r.networkTime, NotBefore: r.notBefore, Skew: in.skew, Premature: r.early, Refused: func() { host.Wake(in.refused) },
 	})
 	if err != nil && r.hasOtherPort() {
 		return nil, nil, errPortTaken

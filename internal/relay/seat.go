@@ -138,6 +138,8 @@ func (s *seat) signIfDue(now time.Time, leaving bool) error {
 	}
 	if leaving {
 		r.Sealed = nil
+	} else if skew := s.instance.wantedSkew(); skew != 0 {
+		r.SetSkew(skew)
 	}
 	entry, err := record.VerifyRegistration(s.network, r.Sign(s.network.ID(), s.instance.Signer))
 	if err != nil {

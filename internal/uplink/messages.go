@@ -37,6 +37,8 @@ type Application struct {
 	Solution  []byte
 	// Detour, which comes alone and has no answer, has the connection go on as one to the ingress would.
 	Detour bool
+	// Skew is for the enroller's call, from a relay that cannot trust the time: see [carrier.ListenConfig.Skew].
+	Skew time.Duration
 }
 
 func (a *Application) Code(c *wire.Codec) {
@@ -48,6 +50,11 @@ func (a *Application) Code(c *wire.Codec) {
 	c.Bytes(&a.Solution, message.MaxSolution)
 	if c.More() {
 		c.Bool(&a.Detour)
+	}
+	if a.Skew != 0 || c.Reading() && c.More() {
+		skew := uint64(a.Skew)
+		c.U64(&skew)
+		a.Skew = time.Duration(skew)
 	}
 }
 

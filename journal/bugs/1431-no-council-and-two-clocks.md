@@ -6,6 +6,6 @@
 
 **Fix,** in part. The relay saves the council's time against the machine's steady clock, as the servers do. Until the machine reboots, it needs neither wall clock. Only Linux says whether it has.
 
-**Open.** Both machines reboot. To answer from the later of the two clocks would serve when one is right. But both may be behind, and the relay would then answer recorded flights: bug 54 would no longer need equal clocks. So this keeps the safer failure. The hostile former relay was not tested.
+**If both machines reboot,** the later of the two clocks would serve when one is right. But both may be behind, and the relay would then answer recorded flights. It now uses [a skew](../5641-a-skew-for-each-run.md), which needs neither.
 
-**Tests.** `TestARelayKeepsTheCouncilsTimeUntilItsMachineReboots`. `TestARelayServesAfterItAndItsPortalRebootWithOtherClocks` is marked.
+**Tests.** `TestARelayKeepsTheCouncilsTimeUntilItsMachineReboots` and `TestARelayServesAfterItAndItsPortalRebootWithOtherClocks`.

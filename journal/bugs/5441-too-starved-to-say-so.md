@@ -11,3 +11,11 @@
 **Cost.** A relay that nobody asks about, and that dies in silence within a minute of a shortage, is replaced after 45 s. One that is silent for all of 45 s is replaced as before, as some in that run were: the minute allows no more.
 
 **Test.** Two more cases of `TestARelayThatIsKnownToBeStarvedIsKept`. The country has not been run again.
+
+## 5443: an older relay's word was not answered
+
+**Found by** a model that ran relays of 259a0610 under new portals. Someone who waited for room paid after 65 s, and not 5 minutes.
+
+**Cause.** The fix of [5282](5282-a-starved-relays-word-came-too-late.md) had the portal read how long the shortage had lasted before it answered. Those relays never say, and wait for the answer, so for 15 s they told of no refusal.
+
+**Fix.** It answers first. **Test:** `TestAStarvedRelaysWordIsAnsweredAtOnce`.

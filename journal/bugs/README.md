@@ -803,6 +803,6 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5402](5402-no-effort-buys-a-rare-look.md) A censor could aim costly vouchers at a rare look; why 5092 and 4365 stay open.
 - [4602](4602-grants-dropped-for-nobody.md) A relay's grants were dropped though no council could replace it (also 4600).
 - [5440](5440-sent-to-a-failing-relay.md) People were sent to a relay that its portal doubted.
-- [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience.
+- [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience; an older relay's word was not answered (5443).
 - [5442](5442-other-homes-deaths.md) Other homes' deaths cost a voucher (open for silent ones).
 - [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).

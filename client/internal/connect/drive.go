@@ -317,6 +317,9 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 		return nil, errRemoved
 	}
 	dialer := carrier.Dialer{Sockets: c.cfg.Host.Sockets(), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt, Uncut: guess.uncut, Sent: guess.sent}
+	if attempt%2 == 1 { // The relay may have restarted since it asked for this.
+		dialer.Skew = relay.Skew
+	}
 	if dial := dialer.Sockets.DialTCP; dial != nil && guess.sent != nil {
 		dialer.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
 			guess.sent()

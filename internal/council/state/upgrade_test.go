@@ -125,6 +125,7 @@ func TestBlocksOfRevision4AreReplayedAlike(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	origin := walkOrigin(t)
+	savedPrepared := false
 	for seed, want := range []string{
 		"0be0e48da82d41c6", "7d25b0cdcaadf3d0", "97d981a734ce9a2f", "4465cd3c22ba9e37",
 	} {
@@ -138,10 +139,16 @@ func TestBlocksOfRevision4AreReplayedAlike(t *testing.T) {
 			sum = record.Sum("trace", sum[:], digest, w.seating.Snapshot())
 			if i%10 == 0 { // Only these rules prepare homes, so no other walk saves one.
 				w.State = must(Load(w.network, w.saved()))
+				for r := range w.seating.Relays() {
+					savedPrepared = savedPrepared || r.State == seating.InReserve && r.Homes > 0
+				}
 			}
 		}
 		if !strings.HasPrefix(sum.String(), want) || w.seating.Rules() != seating.MendedRules+1 {
 			t.Errorf("walk %d: the trace is %s", seed, sum)
 		}
+	}
+	if !savedPrepared {
+		t.Error("no walk saved a prepared home")
 	}
 }

@@ -26,9 +26,9 @@ func New(network *record.Network) *Log { return &Log{network: network, opened: t
 // Answer takes a listed portal's Pulse.
 func (l *Log) Answer(req *message.RawRequest) message.Reply {
 	var signed control.Signed
-	roster := l.network.Roster()
+	var pulse control.Pulse
 	err := req.Decode(&signed)
-	if _, listed := roster.Portal(signed.From); err != nil || !listed || signed.Verify(l.network.ID(), new(control.Pulse)) != nil {
+	if _, listed := l.network.Roster().Portal(signed.From); err != nil || !listed || signed.Verify(l.network.ID(), &pulse) != nil {
 		return message.Decline(message.Refused, "that is not from a listed portal")
 	}
 	l.heard.Store(signed.From, time.Now())
@@ -36,9 +36,9 @@ func (l *Log) Answer(req *message.RawRequest) message.Reply {
 		return message.Later(control.PulseLife, "this gateway has only just started")
 	}
 	var running control.Pulses
-	for _, p := range roster.Portals {
-		if at, ok := l.heard.Load(p.Key); ok && time.Since(at.(time.Time)) < control.PulseLife {
-			running = append(running, p.Key)
+	for _, portal := range pulse.Doubted {
+		if at, ok := l.heard.Load(portal); ok && time.Since(at.(time.Time)) < control.PulseLife {
+			running = append(running, portal)
 		}
 	}
 	return message.Answer(&running)

@@ -25,7 +25,7 @@ func TestOnlyAListedPortalsOwnPulseIsRememberedAndNotForLong(t *testing.T) {
 			return running, err
 		}
 		pulse := func(from record.Signer) *control.Signed {
-			return control.Sign(network.ID(), from, time.Now(), new(control.Pulse))
+			return control.Sign(network.ID(), from, time.Now(), &control.Pulse{Doubted: control.Pulses{first.Key(), second.Key(), stranger.Key()}})
 		}
 		if _, err := send(pulse(first)); err == nil {
 			t.Error("a gateway that has just started says whom it has not heard")

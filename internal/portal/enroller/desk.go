@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net/netip"
+	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
@@ -29,9 +30,9 @@ type Config struct {
 	Clock       *host.Clock
 
 	Price    func() puzzle.Price
-	Room     func(relay record.Key, c record.Contact) uplink.Decision            // whether it could attach
-	Call     func(ctx context.Context, from *host.Host, c *record.Contact) error // nil if whoever answers there holds the contact's key
-	CallsOut func(ctx context.Context, from *host.Host) bool                     // the control for a call that has failed
+	Room     func(relay record.Key, c record.Contact) uplink.Decision                                // whether it could attach
+	Call     func(ctx context.Context, from *host.Host, c *record.Contact, skew time.Duration) error // nil if whoever answers there holds the contact's key
+	CallsOut func(ctx context.Context, from *host.Host) bool                                         // the control for a call that has failed
 }
 
 // A Desk judges applications. It is safe for concurrent use.
@@ -97,7 +98,7 @@ func (d *Desk) Decide(ctx context.Context, v Applicant, a *uplink.Application) u
 	if kinds.Kind(a.Contact.Carrier) == kinds.Punched { // It can be called only through an uplink. It must still pass a probe to be enrolled.
 		return room
 	}
-	return d.callBack(ctx, v, a.Contact)
+	return d.callBack(ctx, v, a)
 }
 
 // callBack checks that whoever answers at a contact's address holds the key
@@ -106,7 +107,7 @@ func (d *Desk) Decide(ctx context.Context, v Applicant, a *uplink.Application) u
 //
 // A solution can be replayed for two days, so the places are shared by where the
 // applicants connect from.
-func (d *Desk) callBack(ctx context.Context, v Applicant, contact *record.Contact) uplink.Decision {
+func (d *Desk) callBack(ctx context.Context, v Applicant, a *uplink.Application) uplink.Decision {
 	ctx, evict := context.WithCancel(ctx)
 	defer evict()
 	place := d.callbacks.Take(quota.ByAddress(v.From), evict)
@@ -115,7 +116,7 @@ func (d *Desk) callBack(ctx context.Context, v Applicant, contact *record.Contac
 	}
 	defer place.Close()
 	switch {
-	case d.Call(ctx, v.Enroller, contact) == nil:
+	case d.Call(ctx, v.Enroller, a.Contact, a.Skew) == nil:
 		return uplink.Decision{Outcome: uplink.Admitted, Sound: true}
 	case ctx.Err() != nil:
 		return uplink.Decision{Outcome: uplink.Busy}

@@ -38,7 +38,7 @@ func (peer *peer) noteDial(err error) {
 
 func (peer *peer) doubted() bool { return peer.to.Load().Silence() >= uplink.Quiet }
 
-// doubted returns the peers of which the members are to say whether they still sign.
+// doubted returns the peers that this portal does not hear.
 func (m *Mesh) doubted() (keys []record.Key) {
 	for key, known := range m.peers.Range {
 		if known.(*peer).doubted() && len(keys) < record.MaxPortals {
@@ -59,7 +59,7 @@ func (m *Mesh) hasStopped(peer *peer, run *refusals) bool {
 	if count == nil || count.at.Before(run.first.Add(control.PulseLife)) {
 		return byMembers && time.Since(run.first) > timing.Settle+pulseTimeout
 	}
-	return !count.running[peer.key] && (byMembers || !m.HasQuorum())
+	return count.missed[peer.key] && (byMembers || !m.HasQuorum())
 }
 
 // HasVanished reports whether this portal, the members and the gateways all miss another. Keep calling it, since only that has gateways asked.
@@ -69,7 +69,7 @@ func (m *Mesh) HasVanished(key record.Key) bool {
 	if peer == nil || count == nil || count.at.Before(lately) {
 		return false
 	}
-	return peer.doubted() && !count.running[key] && m.membersMiss(peer, lately)
+	return peer.doubted() && count.missed[key] && m.membersMiss(peer, lately)
 }
 
 // membersMiss reports whether enough members to include an honest one, asked about a peer since some time, had nothing fresh from it.
@@ -83,8 +83,8 @@ func (m *Mesh) membersMiss(peer *peer, since time.Time) bool {
 
 // A pulseCount is what the gateways answered to one pulse, if at least half of them did.
 type pulseCount struct {
-	at      time.Time // when it was sent
-	running map[record.Key]bool
+	at     time.Time           // when it was sent
+	missed map[record.Key]bool // those that it asked about, and none had heard
 }
 
 // Pulse sends pulses until ctx ends, whenever the council may not be hearing this portal, or it needs the gateways' word on another.
@@ -129,8 +129,12 @@ func (m *Mesh) needsPulses() bool {
 func (m *Mesh) sendPulse(ctx context.Context, gateways []*gatewayhttp.Client) {
 	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
 	defer cancel()
-	pulse := control.Sign(m.Network.ID(), m.signer, m.Clock.Now(), new(control.Pulse))
+	doubted := m.doubted()
+	pulse := control.Sign(m.Network.ID(), m.signer, m.Clock.Now(), &control.Pulse{Doubted: doubted})
 	count, answers := &pulseCount{time.Now(), map[record.Key]bool{}}, make(chan *control.Pulses)
+	for _, key := range doubted {
+		count.missed[key] = true
+	}
 	for _, g := range gateways {
 		go func() {
 			running := new(control.Pulses)
@@ -145,7 +149,7 @@ func (m *Mesh) sendPulse(ctx context.Context, gateways []*gatewayhttp.Client) {
 		if running := <-answers; running != nil {
 			answered++
 			for _, key := range *running {
-				count.running[key] = true
+				delete(count.missed, key)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -87,6 +88,19 @@ func (r *Registration) Code(c *wire.Codec) {
 	r.Signature.Code(c)
 }
 
+// SetSkew is for a relay that cannot trust the time: see [Entry.Skew].
+func (r *Registration) SetSkew(skew time.Duration) {
+	r.Extension = Extension(binary.BigEndian.AppendUint64(nil, uint64(skew)))
+}
+
+// skew returns zero for one that is not negative, since a flight that is dated ahead could be replayed to a later run.
+func (r *Registration) skew() time.Duration {
+	if len(r.Extension) < 8 {
+		return 0
+	}
+	return min(time.Duration(binary.BigEndian.Uint64([]byte(r.Extension))), 0)
+}
+
 // Sign signs r as its relay, and returns its encoding.
 func (r *Registration) Sign(network Hash, relay Signer) []byte {
 	r.Signature = relay.Sign(Statement(network, "registration", wire.Func(r.body)))
@@ -118,7 +132,7 @@ func (r *Registration) Verify(n *Network) (*Entry, error) {
 		return nil, err
 	}
 	raw := wire.Marshal(r)
-	return &Entry{r.Grant, r.Sequence, time.UnixMilli(r.Expires.UnixMilli()), r.Sealed == nil, raw, Digest(raw)}, nil
+	return &Entry{r.Grant, r.Sequence, time.UnixMilli(r.Expires.UnixMilli()), r.Sealed == nil, r.skew(), raw, Digest(raw)}, nil
 }
 
 // VerifyRegistration is ParseRegistration and then Verify.
@@ -139,6 +153,7 @@ type Entry struct {
 	sequence  uint64
 	expires   time.Time
 	withdrawn bool
+	skew      time.Duration
 	raw       []byte
 	digest    Hash
 }
@@ -149,6 +164,9 @@ func (e *Entry) Expires() time.Time { return e.expires }
 func (e *Entry) Withdrawn() bool    { return e.withdrawn }
 func (e *Entry) Bytes() []byte      { return e.raw }
 func (e *Entry) Digest() Hash       { return e.digest }
+
+// Skew returns what the relay wants added to the timestamps of first flights, or zero.
+func (e *Entry) Skew() time.Duration { return e.skew }
 
 // Signed returns when the relay made the record, by its own account. That is its
 // sequence number, which cannot honestly be later than its expiry.

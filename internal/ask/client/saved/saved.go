@@ -45,6 +45,8 @@ type Relay struct {
 	RTT time.Duration
 	// Opener is the secret of its sealed contact, or zero. The first question about it brings its registration, which would otherwise take a pairing.
 	Opener record.Seed
+	// Skew is that of its registration. It holds for one run of the relay, and is not saved.
+	Skew time.Duration
 }
 
 // assumedExtraRTT is assumed of a relay that has not been reached yet.
@@ -67,7 +69,7 @@ func (r Relay) RoundTrip(line time.Duration) time.Duration {
 // Remember converts verified registrations to the form that is saved.
 func Remember(relays []record.Relay) (list []Relay) {
 	for _, r := range relays {
-		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), assumedExtraRTT, 0, r.Opener().Secret})
+		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), assumedExtraRTT, 0, r.Opener().Secret, r.Skew()})
 	}
 	return list
 }
@@ -82,6 +84,9 @@ func (p *Paths) AddRelay(r record.PrivateRelay) {
 
 // Renewed returns r with the contact from o, another registration of the same relay, if o is the newer.
 func (r Relay) Renewed(o Relay) Relay {
+	if !o.Seen.Before(r.Seen) {
+		r.Skew = o.Skew
+	}
 	if o.Seen.After(r.Seen) {
 		r.Operator, r.Contact, r.Seen, r.Opener = o.Operator, o.Contact, o.Seen, o.Opener
 	}
