@@ -356,7 +356,7 @@ func (c *council) apply(portal record.Key, at time.Time, events control.Events) 
 		}
 		if r := c.relays[e.Relay]; e.Change == control.Attached {
 			r.Event, r.portal, r.gone = e, portal, false
-		} else {
+		} else if e.Change != control.PortClosed || len(r.homes) == 0 {
 			r.gone = true
 		}
 	}

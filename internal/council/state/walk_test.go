@@ -140,7 +140,7 @@ func (w *walk) event() Entry {
 	if w.oneIn(10) {
 		portal = oneOf(w, portals...)
 	}
-	e := control.Event{Relay: keyOf("any", i), Asked: w.oneIn(2)}
+	e := control.Event{Relay: keyOf("any", i), Asked: w.oneIn(2), Refused: i%2 == 0}
 	if w.oneIn(4) {
 		e.Change = control.Change(1 + w.IntN(int(control.Spent)))
 	} else {
