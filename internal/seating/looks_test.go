@@ -359,3 +359,31 @@ func TestASuccessorThatCannotRegisterAtAFullPortalIsReplacedAtOnce(t *testing.T)
 		}
 	}
 }
+
+// Bug 5449. The other portal has no relay to give.
+func TestAHomeWaitsFreeForThePortalThatHasItsSuccessorToSaveAgain(t *testing.T) {
+	for _, relays := range []int{2, 40} { // with none in reserve, and with some
+		n := found(t, 1, 4)
+		home := n.homeOf(key('i', 0))
+		full := n.homes.get(home).last().Portal
+		for i := range relays - 1 {
+			r := testRelay(100 + i)
+			r.Portal = full
+			n.must(n.Enrol(r))
+		}
+		if relays == 2 {
+			n.join(n.newHome(0, n.relays.get(key('r', 100))), key('v', 0))
+		}
+		n.SetUnsaving(map[Key]bool{full: true})
+		n.kill(home)
+		for waited := time.Duration(0); waited < 3*time.Minute; waited += time.Second {
+			n.pass(time.Second)
+			if p, _ := n.Prospect(home); p != Due {
+				t.Fatalf("with %d relays, after %v its prospect is %v", relays, waited, p)
+			}
+		}
+		if n.SetUnsaving(nil); !n.Refill(home) {
+			t.Error("it gets no successor once the disk is mended")
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/proto/timing"
@@ -52,16 +53,20 @@ func (s *State) Prospect(id HomeID) (p Prospect, serving Relay) {
 	return Due, serving
 }
 
-// awaitsReserve reports whether h may have a successor, and the reserve has relays for it that a silent portal may yet bring back.
+// awaitsReserve reports whether h may have a successor, and there are relays for it that a portal may yet bring back, which is silent or cannot save.
 func (s *State) awaitsReserve(h *home) bool {
 	suitable := s.counted(h.reach(), InReserve, OnProbation, Exposed)
-	if suitable == 0 || s.awake-h.deniedAt >= timing.SilenceBound.Milliseconds() || !s.withinBudgets(h) || s.mayStillServe(h) {
+	if suitable == 0 && s.rules < Revision5Rules || s.awake-h.deniedAt >= timing.SilenceBound.Milliseconds() || !s.withinBudgets(h) || s.mayStillServe(h) {
 		return false
 	}
-	mayReturn := func(portal Key) bool { return s.silent[portal] && !s.longSilent(portal) }
+	mayReturn := func(portal Key) bool { return s.silent[portal] && !s.longSilent(portal) || s.unsaving[portal] }
+	suits := func(r *relay) bool { return r.carries(h.users) && h.reach().has(r) && mayReturn(r.Portal) }
+	shares := func(r *relay) bool { // see lastSuccessor
+		return r.state == Serving && !r.maybeBlocked && len(r.homes) < maxShared && r.carries(r.load()+h.users) && !slices.Contains(h.held, r) && suits(r)
+	}
 	for portal := range s.heard {
 		if mayReturn(portal) {
-			return s.earlier() || s.reserveHas(func(r *relay) bool { return r.carries(h.users) && h.reach().has(r) && mayReturn(r.Portal) })
+			return s.earlier() || s.reserveHas(suits) || s.rules >= Revision5Rules && slices.ContainsFunc(s.sample(), shares)
 		}
 	}
 	return false

@@ -10,4 +10,6 @@
 
 **A successor that was seated just before** the disk's first failed write still waited 4 minutes. The council now gives it up when a client asks, if its portal cannot save, no member has seen it register in 5 s, and another can be had. The home was never shown it, so that reveals nothing more. The portal does not do this itself, since it cannot know whether any other could do better, and would use up the home's budget.
 
-**Tests.** `TestASuccessorThatCannotRegisterAtAFullPortalIsReplacedAtOnce`, `TestNoRelayIsSeatedAtAPortalThatCannotSave` and `TestAPortalThatCannotSaveIsPassedOverOnlyIfAnotherCan`.
+**Bug 5449, which this fix brought,** was found by the audit. With the portals' disks full, a dead relay's people paid after 6 s. No relay could be drawn, and only a silent portal made a refused home wait. One that cannot save now does too, for up to 4 minutes, and so do relays there that could be shared.
+
+**Tests.** `TestAHomeWaitsFreeForThePortalThatHasItsSuccessorToSaveAgain`, `TestASuccessorThatCannotRegisterAtAFullPortalIsReplacedAtOnce`, `TestNoRelayIsSeatedAtAPortalThatCannotSave` and `TestAPortalThatCannotSaveIsPassedOverOnlyIfAnotherCan`.
