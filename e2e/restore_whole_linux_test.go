@@ -125,7 +125,7 @@ func TestOneServerWithACopyOfItsLogLosesNothing(t *testing.T) {
 		}
 		return nil
 	})
-	restore("")
+	restore("", "--vouch")
 	s.remembers(s.walletOf(friend).Identity)
 	s.browse(s.unableToSolve(unused))
 	s.says(s.unableToSolve(used), "This invitation has already been used")

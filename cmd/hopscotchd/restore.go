@@ -45,7 +45,7 @@ A declaration cannot be taken back.`,
 		lossy := fs.Bool("lossy", false, "give up whatever is missing, and void every unspent voucher: for logs that are lost, or put back from snapshots")
 		// Lets the proof stand against a checkpoint whose blocks a hostile witness or member withholds, and rest on a disk that cannot
 		// show its age. Off, since either may mean that disks have gone back; use it only when the refusal offers it. Journal 4800.
-		vouch := fs.Bool("vouch", false, "vouch that no log has gone back to a snapshot or a copy, where a refusal asks for that")
+		vouch := fs.Bool("vouch", false, "vouch that no log has gone back or been given up, where a refusal asks for that")
 		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
 			seed, err := cli.ReadKey(cli.KeyFile(*dir))
 			if err != nil {

@@ -56,7 +56,7 @@ func TestALogCopyThatCameBackWithTheBackupProvesNothing(t *testing.T) {
 			check(w, os.RemoveAll(link))
 		}
 		linkLogCopy(w, member, folder)
-		restoreAll(w, backup, nothingLost)
+		restoreAll(w, backup, nothingLost, vouch)
 		time.Sleep(time.Minute)
 		expectSuccessor(w, newcomer)
 	})
@@ -80,6 +80,28 @@ func TestALogCopyThatWasUnlinkedProvesNothing(t *testing.T) {
 		witnesses.Start()
 		linkLogCopy(w, member, folder)
 		expectRefusal(w, member, backup, "is not up to date", vouch)
+	})
+}
+
+// Bug 5147. The member never reaches the folder again, so that looks just as if the server had been lost with it.
+func TestALogCopyThatWasGivenUpOutOfReachProvesNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, loneServer, func(w *testbed.World) {
+		member, folder, witnesses := w.Members[0], filepath.Join(t.TempDir(), "log"), slices.Concat(w.Gateways, w.Portals)
+		check(w, os.Mkdir(folder, 0o700))
+		linkLogCopy(w, member, folder)
+		backup := member.BackUp()
+		join(w)
+		check(w, os.Rename(folder, folder+".away"))
+		check(w, os.Remove(filepath.Join(member.Dir(), recovery.LogCopyLink)))
+		join(w)
+		loseCouncil(w)
+		witnesses.LoseDisk()
+		witnesses.Start()
+		check(w, os.Rename(folder+".away", folder))
+		linkLogCopy(w, member, folder)
+		expectRefusal(w, member, backup, "if log-copy led to this folder until the server was lost")
 	})
 }
 

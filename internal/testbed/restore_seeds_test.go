@@ -311,15 +311,15 @@ func (h *history) furthest() map[*disk][]string {
 	return logs
 }
 
-// isDue reports whether a restore surely has all that it needs. It may be whole with less.
-func (h *history) isDue(backup ruin, logs []ruin, furthest map[*disk][]string) bool {
+// isDue reports whether a restore surely has all that it needs, and whether that includes the log-copy. It may be whole with less.
+func (h *history) isDue(backup ruin, logs []ruin, furthest map[*disk][]string) (due, byCopy bool) {
 	soundWitnesses, soundCopy, blocksInReach := 0, false, false
 	for _, r := range logs {
 		if r.server != nil && !(r.spared("network.json", copied) && r.spared("mirror/network.json", copied)) {
-			return false // It may not know the era.
+			return false, false // It may not know the era.
 		}
 		if r.isDown() || r.kind == "gateway" && !r.spared("deposit-", readable...) {
-			return false // It cannot say what the council has published or drafted, so the operator must mend it, or do without it.
+			return false, false // It cannot say what the council has published or drafted, so the operator must mend it, or do without it.
 		}
 		sound := r.spared("checkpoint-") && r.spared("deposit-") && r.spared("blocks/stamp-")
 		if r.server != nil && sound {
@@ -328,7 +328,8 @@ func (h *history) isDue(backup ruin, logs []ruin, furthest map[*disk][]string) b
 		soundCopy = soundCopy || r.kind == "copy" && sound && r.spared("network.json", copied)
 		blocksInReach = blocksInReach || slices.ContainsFunc(furthest[r.disk], func(blocks string) bool { return r.spared(blocks, copied) })
 	}
-	return backup.spared("", copied) && blocksInReach && (soundCopy || soundWitnesses >= recovery.QuorumOf(len(h.witnesses())).Restart)
+	enough := soundWitnesses >= recovery.QuorumOf(len(h.witnesses())).Restart
+	return backup.spared("", copied) && blocksInReach && (soundCopy || enough), soundCopy && !enough
 }
 
 func (h *history) try(seed int) {
@@ -354,8 +355,9 @@ func (h *history) try(seed int) {
 			r.server.Start()
 		}
 	}
-	first, due := h.Members[0], h.isDue(backup, logs, furthest)
-	said, err := first.Restore(path, again, func(r *recovery.Restore) { r.Without, r.Newest = without, true })
+	first := h.Members[0]
+	due, byCopy := h.isDue(backup, logs, furthest) // The link was never removed, so the operator can vouch for a sound copy.
+	said, err := first.Restore(path, again, func(r *recovery.Restore) { r.Without, r.Newest, r.Vouch = without, true, byCopy })
 	_, unsigned := os.Stat(filepath.Join(first.Dir(), recovery.DeclarationFile))
 	switch {
 	case err == nil && strings.Contains(said, nothingLost):

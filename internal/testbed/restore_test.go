@@ -362,7 +362,7 @@ func TestALoneServersCopyOfItsLogOutlastsAllItsDisks(t *testing.T) {
 		others.LoseDisk()
 		others.Start()
 		linkLogCopy(w, member, folder)
-		restoreAll(w, backup, nothingLost)
+		restoreAll(w, backup, nothingLost, vouch)
 		time.Sleep(time.Minute)
 		expectSuccessor(w, newcomer)
 	})

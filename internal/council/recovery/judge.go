@@ -13,11 +13,14 @@ import (
 //  1. The chain runs unbroken from the backup to its end: each block names the last one's hash, and the council signed it.
 //     Each also confirms the state that the last one led to.
 //  2. Nobody is told anything that must last until a threshold of members have each said it.
-//  3. An honest member says it only once a quorum of witnesses have its checkpoint for that block, and so has its log-copy.
-//  4. So if enough witnesses to meet every such quorum still have a checkpoint on the chain, or its log-copy has, that member said nothing later.
+//  3. An honest member says it only once a quorum of witnesses have its checkpoint for that block.
+//  4. So if enough witnesses to meet every such quorum still have a checkpoint on the chain, that member said nothing later.
 //  5. If the other members are too few for a threshold, even with all who may be hostile, nobody was told anything later.
 //
 // Step 4 fails if disks have gone back without a trace. A checkpoint that is not on the chain may be the only sign of that.
+//
+// A lone member also waits for its log-copy, but only while that is linked. No disk that is left need know that the link
+// was removed, so the copy takes the witnesses' place only on the word of the operator, who alone can remove it.
 
 // A position is where a checkpoint lies.
 type position int
@@ -69,7 +72,7 @@ type evidence struct {
 var errTooFew = errors.New("too few portals and gateways can show that nothing followed")
 
 // judge returns nil only if the evidence proves that the chain has all that anyone was told, and otherwise what is missing.
-// Vouched is the operator's word that no disk has gone back without a trace.
+// Vouched is the operator's word that no disk has gone back without a trace, and that any log-copy was linked to the end.
 func (e evidence) judge(vouched bool) error {
 	if e.era != e.newestEra {
 		return fmt.Errorf("the blocks lead only to era %d, and there has been an era %d", e.era, e.newestEra)
@@ -109,5 +112,5 @@ func (e evidence) bounds(r *record.Roster, member uint16, vouched bool) bool {
 			proofs++
 		}
 	}
-	return proofs >= QuorumOf(len(witnesses)).Restart || len(r.Members) == 1 && proves(theCopy)
+	return proofs >= QuorumOf(len(witnesses)).Restart || len(r.Members) == 1 && vouched && proves(theCopy)
 }

@@ -71,7 +71,7 @@ func TestWhatAnOperatorCanVouchFor(t *testing.T) {
 		"a damaged checkpoint":         {func(e *evidence) { e.testimonies[0].position = nowhere }, false, false},
 		"a witness that is a copy":     {func(e *evidence) { e.testimonies[0].provenance = doubtful }, false, false},
 		"one that cannot show its age": {func(e *evidence) { e.testimonies[0].provenance = likely }, false, true},
-		"only the log-copy":            {onlyCopy(original), true, true},
+		"only the log-copy":            {onlyCopy(original), false, true},
 		"only a copy of that":          {onlyCopy(doubtful), false, false},
 		"a later roster's own witnesses": {func(e *evidence) {
 			e.rosters = append(e.rosters, evidenceOf(1, 5, func(int, int) bool { return false }).rosters[0])

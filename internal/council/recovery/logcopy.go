@@ -128,16 +128,12 @@ func logCopyReader(folder string, n *record.Network) blocklog.Reader {
 	}}
 }
 
-// copyLag is how many blocks a copy that is in use may be behind.
-const copyLag = 32
-
-// copyProvenance says what the checkpoint in the copy is worth to a restore, which has come from one mark to another.
-func copyProvenance(t testimony, stamped bool, from, end mark) provenance {
-	ahead, nearEnd := from.isBefore(t), mark{end.era, end.height - copyLag}.isBefore(t)
-	switch {
+// copyProvenance says what the checkpoint in the copy is worth to a restore, whose backup had come to a mark.
+func copyProvenance(t testimony, stamped bool, from mark) provenance {
+	switch ahead := from.isBefore(t); {
 	case !(mark{from.era, from.height - 1}).isBefore(t): // The member may have gone on without it, even before the backup.
 		return doubtful
-	case stamped && ahead && nearEnd:
+	case stamped && ahead:
 		return original
 	case stamped, ahead: // Earlier programs made no stamp, and on some mounts none lasts.
 		return likely

@@ -36,6 +36,8 @@ func (t testimony) trouble() string {
 		return "has a new disk, or one that was put back from a copy, or is not up to date"
 	case t.provenance == likely:
 		return "cannot show that it has not gone back"
+	case t.source == theCopy:
+		return "cannot show that the member did not go on without it"
 	}
 	return ""
 }
@@ -77,7 +79,16 @@ func (l *logs) explain(e evidence, verdict error) error {
 	}
 	advice += "\nA newer backup may have what is missing, and so may the disk of a member, or of a portal or gateway that was replaced."
 	if e.judge(true) == nil {
-		advice += "\nThe other sources prove that nothing is lost, unless their disks have gone back to snapshots or copies. If you are sure that none has, add --vouch."
+		advice += "\nNothing is lost if " + e.proviso() + ". If you are sure of that, add --vouch."
 	}
 	return fmt.Errorf("%w:%s%s", verdict, strings.Join(slices.Sorted(maps.Keys(troubles)), ""), advice)
+}
+
+// proviso returns all that an operator would be vouching for.
+func (e evidence) proviso() string {
+	const current = "no disk that has answered has gone back to a snapshot or a copy"
+	if e.testimonies = slices.DeleteFunc(slices.Clone(e.testimonies), func(t testimony) bool { return t.source == theCopy }); e.judge(true) == nil {
+		return current
+	}
+	return LogCopyLink + " led to this folder until the server was lost, which was at about the time at which the backup now ends, and " + current
 }

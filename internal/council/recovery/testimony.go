@@ -132,7 +132,7 @@ func (l *logs) weigh(x *ledger.Extract, s *state.State, path string, from mark) 
 			switch {
 			case k.partial:
 			case v.source == theCopy:
-				t.provenance = copyProvenance(t, !v.checkpoint.Doubtful, from, mark{e.era, e.end})
+				t.provenance = copyProvenance(t, !v.checkpoint.Doubtful, from)
 			case !v.checkpoint.Doubtful:
 				t.provenance = original
 			}
