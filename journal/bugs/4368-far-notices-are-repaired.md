@@ -12,6 +12,16 @@ Sending to all eight again was rejected. It costs nodes an eighth more in a die-
 
 **Cost.** About one exchange a minute for each node, computed. A wave causes no more.
 
-**What is left** is in limits 147 and 148: all five may lose their disks within those 40 minutes.
-
 **Test.** `TestANoticeForAFarEpochOutlastsTheDisksThatSavedIt`, which also loses all eight disks in turn.
+
+## The remainder
+
+All five could still lose their disks within those 40 minutes. That was filed as a limit, but [a second reading](../5146-a-second-reading-of-the-speed-work.md#limits) saw that three sound replicas were in reach.
+
+**Fix.** The portal tells all eight after all, and gives each its 3 s: it used to hang up 300 ms after a majority had answered. That deletes the choice of replicas, and a timer. The repair stays, for one that was down.
+
+**Cost.** The eighth above, by 2651's figures and not measured again: 218 ms of the nodes' time for a replacement, against 193.
+
+**What is left** is in limits 147 and 148: every replica that could be reached loses its disk before it meets another.
+
+**Test.** `TestEveryReplicaIsToldOfAReplacementAtOnce`.

@@ -32,8 +32,7 @@ const (
 	// In a die-off, those for epochs that no relay can use yet are spread over noticeSpread, once people have had time to come back.
 	noticeSpread = 40 * time.Second
 	noticeWait   = 3 * time.Second
-	noticeLinger = 300 * time.Millisecond // for the rest, once a majority have it
-	maxNotices   = 1 << 17                // that wait
+	maxNotices   = 1 << 17 // that wait
 )
 
 // A posting is a notice that too few replicas have saved.
@@ -153,50 +152,19 @@ func (o *Office) dueNotices(most int) (notices []record.Notice) {
 	return notices
 }
 
-// post sends a notice to its replicas once, and forgets it as soon as a majority have saved it.
-//
-// Every replica hears at once of an epoch that is near. Otherwise just a majority do, and another for each that fails
-// or is late. The rest fetch it from those before the epoch opens.
+// post sends a notice to all its replicas once, and forgets it as soon as a majority have saved it.
+// The rest are still given their time, since those few may lose their disks before they have passed it on.
 func (o *Office) post(ctx context.Context, n record.Notice) {
-	replicas := slices.Clone(o.Replicas(n.Grant))
-	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	var asking sync.WaitGroup
-	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, noticeWait)
 	defer cancel()
-	store, answers, open := &message.Store{Registration: n.Sign(o.Network.ID(), o.Operator)}, make(chan bool, len(replicas)), 0
-	lacking := keyspace.Majority(len(replicas))
-	ask := func(more int) {
-		for _, replica := range replicas[:min(more, len(replicas))] {
-			replicas, open = replicas[1:], open+1
-			asking.Go(func() {
-				reply, err := o.Client.Ask(ctx, replica, store)
-				answers <- err == nil && reply.Status == message.OK
-			})
+	replicas, saved := o.Replicas(n.Grant), 0
+	for a := range o.Client.AskAll(ctx, replicas, &message.Store{Registration: n.Sign(o.Network.ID(), o.Operator)}) {
+		if a.Err != nil || a.Reply.Status != message.OK {
+			continue
 		}
-	}
-	if o.isFar(n.Grant.Epoch) {
-		ask(lacking)
-	} else {
-		ask(len(replicas))
-	}
-	for late := time.After(noticeLinger); open > 0; {
-		select {
-		case <-late:
-			ask(len(replicas))
-		case saved := <-answers:
-			open--
-			if !saved {
-				ask(1)
-				continue
-			}
-			lacking--
-			if lacking == 0 {
-				replicas = nil
-				o.posted(n)
-				o.Posted(n.Grant.Relay)
-				defer time.AfterFunc(noticeLinger, cancel).Stop()
-			}
+		if saved++; saved == keyspace.Majority(len(replicas)) {
+			o.posted(n)
+			o.Posted(n.Grant.Relay)
 		}
 	}
 }
