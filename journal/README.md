@@ -90,6 +90,7 @@ Read these first.
 - [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1407](1407-successors-after-a-restore.md) A restore lost all since its backup; witnesses now keep the blocks.
 - [4800](4800-whole-needs-a-proof.md) A restore is whole only with a proof, searches every log, and signs no loss unasked.
+- [5480](5480-receipts-for-a-lone-server.md) A lone server's clients keep receipts, which give them their homes back if its disk is lost.
 - [5361](5361-witnesses-trade-blocks-for-a-snapshot.md) A witness drops old blocks only for a later snapshot, so no backup is too old.
 
 ## Threshold cryptography

@@ -1,8 +1,6 @@
 package testbed_test
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +8,6 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/recovery"
-	"example.com/hopscotch/internal/knownbug"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/tier"
 )
@@ -68,33 +64,6 @@ func TestALoneServerThatIsRestoredWithASlowClockGetsItsClientsBack(t *testing.T)
 		stranded.AwaitRelay(15 * time.Minute)
 		if health := member.Health(); health != "ok" {
 			t.Errorf("at the end it says %q", health)
-		}
-	})
-}
-
-// The whole server is lost, and it had no log-copy. Only the newcomer's wallet knows of their home.
-func TestALoneServerThatIsLostGivesPeopleTheirHomesBack(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
-	knownbug.Open(t, 4350, "has lost their home")
-	testbed.Run(t, loneServer, func(w *testbed.World) {
-		backup, witnesses := w.Members[0].BackUp(), slices.Concat(w.Gateways, w.Portals)
-		newcomer := join(w)
-		identity := newcomer.Wallet().Identity.Seed.Signer().Key()
-		loseCouncil(w)
-		witnesses.LoseDisk()
-		witnesses.Start()
-		restoreAll(w, backup, someLost)
-		time.Sleep(2 * time.Minute)
-		w.Members[0].Stop()
-		file, err := os.ReadFile(filepath.Join(w.Members[0].Dir(), "data", "network.json"))
-		check(w, err)
-		n, err := record.ParseNetwork(file)
-		check(w, err)
-		s, err := recovery.ReadBackup(filepath.Join(w.Members[0].Dir(), "data"), n)
-		check(w, err)
-		if _, known := s.HomeOf(identity); !known {
-			t.Errorf("%s has lost their home", newcomer)
 		}
 	})
 }

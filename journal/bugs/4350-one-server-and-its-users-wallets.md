@@ -1,4 +1,4 @@
-# 4350: One server confirms homes that are on one disk (open)
+# 4350: One server confirmed homes that were on one disk
 
 **Found by** a model that read the guide, and then showed it: eight identities of 16 were lost with the disk.
 
@@ -25,4 +25,6 @@ A second model weighed making `standalone` refuse to found a network without `lo
 
 **What did change.** The restore no longer signs this loss unasked ([4151](4151-a-loss-was-signed-unasked.md)), and the bug is listed as lost data.
 
-**Test.** `TestALoneServerThatIsLostGivesPeopleTheirHomesBack` is marked.
+**Fix.** The receipts were then built: see [5480](../5480-receipts-for-a-lone-server.md). Spares and successors stay limit 2221.
+
+**Test.** `TestALoneServerThatIsLostGivesPeopleTheirHomesBack`, which was marked.

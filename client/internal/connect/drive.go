@@ -62,6 +62,7 @@ func (c *Client) run() {
 	c.wg.Go(c.followBulletins)
 	c.wg.Go(c.settlePrivateOperator)
 	c.wg.Go(c.keepPasses)
+	c.wg.Go(c.keepReceipt)
 	c.wg.Go(c.keepClaiming)
 	c.wg.Go(c.keepArming)
 	c.wg.Go(c.sleepWhenIdle)

@@ -213,14 +213,13 @@ func (c *Client) refresh() error {
 	id := c.snapshot().Identity
 	c.askPortalTime(c.ctx, c.tunnel, nil)
 	l, lookupErr := c.lookup(c.ctx, id, nil)
-	// A check-in that lies ahead was dated by a wrong time.
-	if epoch := c.servers.Epoch(); !c.snapshot().Private && (epoch >= id.CheckedIn+checkInEvery || epoch < id.CheckedIn) {
-		answer, err := c.requestHome(c.ctx, discover.HomeRequest{Identity: id})
-		c.update(func() {
-			if err == nil && c.wallet.Identity.Seed == id.Seed {
-				c.wallet.Identity = answer.Identity
-			}
-		})
+	if c.checkInIsDue(id) {
+		switch now, err := c.checkIn(c.ctx, id); {
+		case now.Home != id.Home:
+			l, lookupErr = c.lookup(c.ctx, now, nil)
+		case id.Receipt != nil && !errors.Is(err, discover.ErrUnknown): // Any other can wait for the next refresh.
+			lookupErr = errors.Join(lookupErr, err)
+		}
 	}
 	err := c.servers.Prefetch(c.ctx)
 	c.tunnel.Forget(c.servers.Network().Removed)

@@ -19,7 +19,7 @@ import (
 // settle runs in a goroutine of its own, and the rest are called with the lock held.
 
 func (c *Client) ask(ctx context.Context, id machine.ID, q discover.Question) {
-	s, err := c.servers.AskStanding(ctx, q)
+	s, err := c.askStanding(ctx, q)
 	if c.cfg.OnStanding != nil {
 		c.cfg.OnStanding(q.Identity, s)
 	}

@@ -214,7 +214,7 @@ func (t *homeTally) takeHome(m record.Member, got *message.Decision) bool {
 	statement := got.Home.Name().Statement(t.network)
 	key, err := bls.Combine(t.parts[v], len(got.Sharing))
 	if err == nil && got.Sharing.Key().Verify(statement, key) {
-		t.certified = &wallet.Identity{Seed: t.seed, Home: got.Home, Key: key}
+		t.certified = &wallet.Identity{Seed: t.seed, Home: got.Home, Key: key, Receipt: got.Receipt}
 	} else {
 		t.parts[v] = slices.DeleteFunc(t.parts[v], func(p bls.Partial) bool { return !got.Sharing.Verify(statement, p) })
 	}
@@ -255,5 +255,22 @@ func (c *Client) Claim(ctx context.Context, s wallet.Spare) error {
 			return ok
 		},
 		missing: func(int, bool) int { return max(0, int(roster.Threshold)-kept) },
+	})
+}
+
+// Readmit shows a council of one the receipt of an identity that it has lost. The error is ErrUnknown if that is of no use at present.
+func (c *Client) Readmit(ctx context.Context, id *wallet.Identity) error {
+	m, missing := &message.Readmission{Receipt: *id.Receipt}, 1
+	m.Signature = id.Seed.Signer().Sign(m.Statement(c.network.ID()))
+	return c.askCouncil(ctx, c.network.Roster(), councilQuery{
+		timing:  timing{usual: usualCouncilDelay, most: message.MaxDeadline},
+		request: func() message.Request { return m },
+		take: func(_ record.Member, reply message.Reply) bool {
+			if reply.Status == message.OK {
+				missing = 0
+			}
+			return missing == 0
+		},
+		missing: func(int, bool) int { return missing },
 	})
 }

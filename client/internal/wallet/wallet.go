@@ -127,7 +127,8 @@ type Identity struct {
 	Seed      record.Seed
 	Home      record.Home
 	Key       record.HomeKey
-	CheckedIn uint32 // the epoch in which the council last heard from it
+	CheckedIn uint32               // the epoch in which the council last heard from it
+	Receipt   *message.HomeReceipt // the latest, if the council has one member
 }
 
 // A Spare is an unspent voucher, and the seed of the identity that it will buy.
@@ -248,6 +249,13 @@ func (w *Wallet) Code(c *wire.Codec) {
 	if !c.Before(2) && c.More() {
 		for i := range w.Relays { // The Friend's would outlast the key that they came by.
 			w.Relays[i].Opener.Code(c)
+		}
+	}
+	if !c.Before(2) && c.More() {
+		for _, id := range []*Identity{w.Identity, w.Parked} {
+			if id != nil {
+				wire.Option(c, &id.Receipt)
+			}
 		}
 	}
 }

@@ -51,6 +51,7 @@ type Desk struct {
 	homeKeys     blssign.Cache             // this member's parts of homes' keys
 	inProgress   quota.Counter[record.Key] // each identity's check-ins
 	unsaved      unsavedHomes
+	loadedAt     atomic.Pointer[time.Time]     // when a whole state last was
 	declined     member.Recent[record.Key]     // vouchers whose request the ledger turned down
 	cutOffLately member.Recent[record.Key]     // identities that were counted as cut off
 	wantedLately member.Recent[seating.HomeID] // homes that went into wanted
@@ -71,6 +72,7 @@ func New(core *member.Core, relays *relays.Known, portals Portals) *Desk {
 	d.issuer, d.held, d.moved = ticket.NewIssuer(core.Network.ID(), core.Seed), newLobby[question](maxHeld), newLobby[move](maxMoved)
 	d.door.places.Limit, relays.Told = bundler.Capacity, d.held.tell
 	d.unsaved.heights = map[half]int64{}
+	d.loadedAt.Store(new(time.Now()))
 	d.publishMetrics()
 	return d
 }

@@ -173,7 +173,7 @@ func (d *Desk) homeRequest(ctx context.Context, req *message.RawRequest) message
 		d.waits.end(*cmp.Or(q.From, &q.Identity))
 		decision.Records = d.relays.AwaitRegistration(ctx, home.ID)
 	}
-	return decision.Reply()
+	return d.withReceipt(*decision, q.Identity)
 }
 
 // stopped returns the answer to a move that the ledger would not make as it stands.

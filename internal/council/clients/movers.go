@@ -172,6 +172,12 @@ func (d *Desk) welcome(ctx context.Context, id uint64, movers []*mover) {
 		return
 	}
 	decision.Records = d.relays.AwaitRegistration(ctx, id)
+	if d.givesReceipts() {
+		for _, w := range housed {
+			d.answerMovers([]*mover{w}, ticket.Prepare(d.withReceipt(*decision, w.Request.spare)))
+		}
+		return
+	}
 	answer := ticket.Prepare(decision.Reply())
 	if len(decision.Records) > 0 {
 		d.welcomes[id%uint64(len(d.welcomes))].Store(&welcome{id, answer, began, news})

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -77,4 +78,7 @@ func (d *Desk) Saved(upTo int64) {
 }
 
 // Loaded is told when a whole state has been, which the ledger then counts as unsaved.
-func (d *Desk) Loaded() { d.Saved(math.MaxInt64) }
+func (d *Desk) Loaded() {
+	d.loadedAt.Store(new(time.Now()))
+	d.Saved(math.MaxInt64)
+}

@@ -170,6 +170,8 @@ func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 			effects.Outcomes[i].Retry = time.Second
 		case e.HomeRequest != nil:
 			effects.Outcomes[i] = s.applyHomeRequest(e.HomeRequest)
+		case e.Readmission != nil:
+			effects.Outcomes[i] = s.applyReceipt(&e.Readmission.Receipt, effects)
 		case e.Arming != nil:
 			effects.Outcomes[i] = s.applyArming(e.Arming)
 		case e.Bundle != nil:

@@ -56,6 +56,8 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 				w.tellOfAWave(block, i)
 				block = append(block, w.armAndMove()...)
 				block = append(block, Entry{Revoked: &RevokedReport{Member: uint16(1 + i%4), Operator: keyOf("operator", 0), Revoked: []record.Hash{{byte(i / 3)}}}})
+				lost := message.HomeReceipt{Identity: keyOf("lost", i/2), Home: uint64(i % 5), Lane: uint8(i % 3), Relay: keyOf("any", i%w.relays), Epoch: w.Epoch()}
+				block = append(block, Entry{Readmission: &message.Readmission{Receipt: lost}})
 			}
 			effects, digest := w.Apply(hash, encoded(block))
 			if twin.seating.Rules() == seating.FirstRules {
@@ -186,7 +188,8 @@ func (c coverage) add(e Entry) {
 
 // inert are the fields that a founded state ignores, or only stores.
 var inert = []string{"MemberReport.Salt", "HomeRequest.ReplyKey", "HomeRequest.Signature", "Event.Attachment", "Event.Commitment", "Event.ContactBackup",
-	"Request.Week", "Request.Holder", "Request.Signature", "Arming.Signature", "ShortMove.Signature", "RevokedReport.Signature"}
+	"Request.Week", "Request.Holder", "Request.Signature", "Arming.Signature", "ShortMove.Signature", "RevokedReport.Signature",
+	"HomeReceipt.Signature", "Readmission.Signature"}
 
 func (c coverage) fields(of any) {
 	v := reflect.ValueOf(of)

@@ -165,6 +165,7 @@ type Decision struct {
 	Sharing bls.Sharing // of the council's key, to check the part by
 	// Records are the home's registrations for the present epoch, as far as the member has them.
 	Records [][]byte
+	Receipt *HomeReceipt // only from a council of one
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -181,6 +182,9 @@ func (d *Decision) codeCommon(c *wire.Codec) {
 		d.Sharing.Code(c)
 	}
 	codeRecords(c, &d.Records)
+	if c.More() {
+		wire.Option(c, &d.Receipt)
+	}
 }
 
 // Reply returns the reply that carries d, with the part that members share marked as Common.

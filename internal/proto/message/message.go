@@ -67,6 +67,7 @@ const (
 	KindSearch      Kind = 63
 	KindSTUN        Kind = 80
 	KindParcel      Kind = 92
+	KindReadmit     Kind = 93
 	KindTicket      Kind = 64
 	KindShortMove   Kind = 65 // only under a ticket
 
