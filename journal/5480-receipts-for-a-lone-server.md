@@ -43,6 +43,7 @@ That has a **new ID, secret and key**, and is marked as restored, so it gets no 
 
 - The first draft put a keyed hash of the relay's address in the receipt. A relay that moves gets a new key, so that was deleted.
 - A receipt was renewed only at a refresh, so for up to two hours after a successor it named a dead relay, and its holder paid. The client now asks as soon as it is on another relay.
+- One whose relay came back while it was being told to wait stopped asking, and stayed unknown until its next refresh. It now checks in whenever it learns of a new era.
 - A member that had just restarted gave none, since it went by the registrations in its memory. It now goes by the ledger too.
 
 ## Cost

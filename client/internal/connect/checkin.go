@@ -19,24 +19,26 @@ func (c *Client) checkInIsDue(id *wallet.Identity) bool {
 
 func (c *Client) councilIsLone() bool { return len(c.servers.Network().Roster().Members) == 1 }
 
-// lacksReceipt reports whether the wallet should have a receipt for the relay in use, and has none. The lock must be held.
-func (c *Client) lacksReceipt() bool {
-	w := c.wallet
-	if !c.view.Sound || !c.councilIsLone() || w.Private || len(w.Relays) == 0 {
-		return false
-	}
-	return w.Identity.Receipt == nil || w.Identity.Receipt.Relay != w.Relays[0].Key
-}
-
-// keepReceipt fetches one for each successor, until the client is closed.
+// keepReceipt checks in after each successor and each restore, until the client is closed.
 func (c *Client) keepReceipt() {
-	for wait := time.Second; c.await(c.ctx, c.lacksReceipt) == nil && host.Sleep(c.ctx, wait); {
-		had := c.snapshot().Identity
-		if id, _ := c.checkIn(c.ctx, had); id.Receipt == nil || had.Receipt != nil && had.Receipt.Relay == id.Receipt.Relay {
-			wait = min(4*wait, time.Hour)
-		} else {
-			wait = time.Second
+	era := c.servers.Network().Roster().Era
+	outdated := func() bool {
+		w := c.wallet
+		if !c.view.Sound || !c.councilIsLone() || w.Private || len(w.Relays) == 0 {
+			return false
 		}
+		return w.Identity.Receipt == nil || w.Identity.Receipt.Relay != w.Relays[0].Key || era != c.servers.Network().Roster().Era
+	}
+	for wait := time.Second; c.await(c.ctx, outdated) == nil && host.Sleep(c.ctx, wait); {
+		present := c.servers.Network().Roster().Era
+		if _, err := c.checkIn(c.ctx, c.snapshot().Identity); err == nil {
+			era = present
+		}
+		c.update(func() {
+			if wait = min(4*wait, time.Hour); !outdated() {
+				wait = time.Second
+			}
+		})
 	}
 }
 
