@@ -60,6 +60,37 @@ func TestAHomeIsGivenOnlyOnceWitnessesHaveSavedIt(t *testing.T) {
 	})
 }
 
+// Bug 4394. A portal says in every poll that it has nothing.
+func TestAWitnessCannotHaveOldBlocksSealedAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, testParams())
+		w.unwatched = true
+		w.found(7, 40, residents(100))
+		m := w.members[0]
+		defer w.playPortal(map[uint16][]byte{}, m)()
+		time.Sleep(10 * time.Minute)
+		w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+		getsAll := func() bool {
+			var changes control.Changes
+			reply, err := w.askOnce(m, w.signed(seedOf("portal", 1), new(control.Poll)))
+			return err == nil && reply.Decode(&changes) == nil && changes.Parcel.First == 1
+		}
+		began, times := time.Now(), 0
+		for range 200 {
+			if getsAll() {
+				times++
+			}
+		}
+		if times == 0 || times > 60 {
+			t.Errorf("in %v it was sent the whole log %d times", time.Since(began), times)
+		}
+		if time.Sleep(5 * time.Second); !getsAll() {
+			t.Error("one that has really lost it is never sent it")
+		}
+	})
+}
+
 func TestARestartedCouncilWaitsForEnoughWitnesses(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []bool{false, true} {

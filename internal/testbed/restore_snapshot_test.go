@@ -114,6 +114,44 @@ func TestALogCopyThatHasDroppedBlocksLosesNothing(t *testing.T) {
 	})
 }
 
+// Bug 5481. The council takes no snapshot meanwhile. One backup is older than its last, and one is not.
+func TestANewWitnessNeedNotWaitForTheNextSnapshot(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for name, older := range map[string]bool{"an older backup": true, "a newer one": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testbed.Run(t, testbed.Plan{Relays: 24, Gateways: 1}, func(w *testbed.World) {
+				backup := w.Members[0].BackUp()
+				loseCouncil(w)
+				restoreAll(w, backup, nothingLost) // or the network would still count as beginning
+				if older {
+					hastenSnapshot(w)
+				} else {
+					backup = w.Members[0].BackUp()
+				}
+				early := join(w)
+				filler := fillLedger(w)
+				time.Sleep(2 * time.Second) // That is more than a new witness is given.
+				filler.Stop()
+				for _, s := range slices.Concat(w.Portals, w.Gateways) {
+					s.LoseDisk()
+					s.Start()
+					w.Await(s.Name+" has a snapshot", 3*time.Minute, func() bool {
+						_, err := os.Stat(filepath.Join(s.Dir(), "data", "blocks", "1", "rooted"))
+						return err == nil
+					})
+				}
+				late := join(w)
+				loseCouncil(w)
+				restoreAll(w, backup, nothingLost, again)
+				expectSuccessor(w, early)
+				expectSuccessor(w, late)
+			})
+		})
+	}
+}
+
 // Bug 4406. Every witness is given a new disk in its turn, and none of those has the blocks that follow the backup.
 func TestABackupThatIsOlderThanEveryWitnessLosesNothing(t *testing.T) {
 	tier.Slow(t)

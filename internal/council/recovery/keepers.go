@@ -4,7 +4,9 @@ import (
 	"math"
 	"time"
 
+	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A member gives a witness a checkpoint only with the blocks up to it, unless a quorum have those already. So whoever
@@ -20,6 +22,10 @@ const (
 	lateEach = time.Second / (2 << 20)
 	// maxBackfill is how many saved blocks a keeper may have missed, and still be given them for one more copy.
 	maxBackfill = 1024
+	// A hostile witness could ask for those again in every poll. So each pays in time, lateEach for a byte and repeatEach for a block,
+	// for what it is sent twice, and for a snapshot. It gets no more of either while it owes repeatCredit.
+	repeatEach   = 10 * time.Millisecond
+	repeatCredit = 30 * time.Second
 )
 
 // keepers has what each of them was last found to owe.
@@ -68,6 +74,21 @@ func (t *tally) noteSent(w witness, size int) {
 	t.keepers[w] = owed
 }
 
+// A tab is what a witness has been sent that it did not need for a save.
+type tab struct {
+	upTo int64     // the last saved block that it has been sent
+	paid time.Time // when it will have paid for all
+}
+
+// with returns the tab after some blocks, of which those up to a height were saved already, and a piece of so many bytes.
+func (t tab) with(s ledger.Stretch, saved int64, piece int, now time.Time) tab {
+	cost := time.Duration(piece) * lateEach
+	for _, block := range s.Blocks[:max(0, min(t.upTo, s.Last)-s.First+1)] {
+		cost += repeatEach + time.Duration(len(block))*lateEach
+	}
+	return tab{max(t.upTo, min(saved, s.Last)), now.Add(max(0, t.paid.Sub(now)) + cost)}
+}
+
 // A consignment is what a witness is given at once.
 type consignment struct {
 	era        uint32
@@ -81,13 +102,13 @@ type consignment struct {
 func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 	t := w.lock()
 	roster, has, saved, keeper, remembers := t.roster, t.heights[who], t.saved, t.keeps(who, time.Now()), t.words[who] == sound
-	want := t.wants[who]
+	want, sent, inCredit := t.wants[who], t.tabs[who].upTo, time.Until(t.tabs[who].paid) < repeatCredit
 	w.mu.Unlock()
 	after, upTo := max(has, saved), max(has, saved)
 	if keeper || !remembers {
 		upTo = math.MaxInt64
 	}
-	if keeper && has >= saved-maxBackfill && w.Ledger.Reaches(has, saved) {
+	if keeper && has >= saved-maxBackfill && (has >= sent || inCredit) && w.Ledger.Reaches(has, saved) {
 		after = has
 	}
 	stretch, err := w.Ledger.Stretch(after, upTo)
@@ -105,16 +126,27 @@ func (w *Witnesses) consign(who witness) (c consignment, _ error) {
 		c.checkpoint = markPartial(c.checkpoint)
 	}
 	c.parcel, err = w.seal(roster, stretch)
-	size := len(c.parcel.Sealed)
-	if stretch.Last > has { // Otherwise it saves nothing.
-		c.parcel.Piece = w.piece(roster, want)
+	extra := 0
+	if stretch.Last > has && inCredit { // Otherwise it saves nothing.
+		extra = w.addPiece(&c.parcel, roster, want)
 	}
-	if c.parcel.Piece != nil {
-		size += len(c.parcel.Piece.Sealed)
+	t = w.lock()
+	defer w.mu.Unlock()
+	t.noteSent(who, len(c.parcel.Sealed)+extra)
+	if t.roster.SameEra(roster) {
+		t.tabs[who] = t.tabs[who].with(stretch, saved, extra, time.Now())
 	}
-	w.lock().noteSent(who, size)
-	w.mu.Unlock()
 	return c, err
+}
+
+// addPiece adds to a parcel what a witness wants, if there is room for that, and returns its size.
+func (w *Witnesses) addPiece(to *control.Parcel, roster *record.Roster, want *control.Place) int {
+	p := w.piece(roster, want)
+	if p == nil || len(to.Sealed)+len(p.Sealed) > control.MaxParcel {
+		return 0
+	}
+	to.Piece = p
+	return len(p.Sealed)
 }
 
 // isTip reports whether this member can have given out no block after a height, even from a disk that it has lost.

@@ -189,8 +189,8 @@ func (r *Restore) gather(ctx context.Context, f *findings) (err error) {
 		return err
 	}
 	for offer := range f.logs.snapshots(ctx, b) {
-		if x := offer.fetch(ctx); x != nil {
-			fmt.Fprintf(r.Out, "The logs do not reach back to the backup, but %v has a snapshot from block %d.\n", offer.source, x.Height())
+		if x := offer.fetch(ctx, n, b.end); x != nil {
+			fmt.Fprintf(r.Out, "The logs do not reach back to the backup, but %v has a snapshot that leads to block %d.\n", offer.source, x.Height())
 			if err := r.extend(ctx, f.logs, b, x); err != nil {
 				return err
 			}

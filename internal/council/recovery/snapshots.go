@@ -18,38 +18,57 @@ import (
 
 const partBytes = control.MaxPage
 
+// maxTail bounds the blocks that follow a snapshot, in bytes beyond its own size. The council takes the next long before.
+const maxTail = 256 << 20
+
+// A heading is the first piece. Reach is a block up to which the pieces after the snapshot's own go at least, or 0.
+type heading struct {
+	label ledger.Label
+	reach uint64
+}
+
+func (h *heading) Code(c *wire.Codec) {
+	h.label.Code(c)
+	c.U64(&h.reach)
+}
+
 // piece returns what a witness wants, or nil if it wants nothing, or must wait.
 func (w *Witnesses) piece(roster *record.Roster, want *control.Place) *control.Piece {
 	if want == nil || !w.Ledger.Ready() {
 		return nil
 	}
+	tip, withBlocks := w.Ledger.Status().Height, want.Block > 0
 	beginAt := func(height int64) *control.Piece {
-		return &control.Piece{For: *want, Next: control.Place{Era: roster.Era, Height: uint64(height)}}
+		return &control.Piece{For: *want, Next: control.Place{Era: roster.Era, Height: uint64(height), Block: min(want.Block, 1)}}
 	}
-	if want.Height == 0 || want.Era != roster.Era { // It has been given no later block than this member has now.
-		return beginAt(w.Ledger.Status().Height)
+	if want.Height == 0 && want.Part == 0 || want.Era != roster.Era { // It has been given no later block than this member has now.
+		return beginAt(tip)
 	}
-	labels := w.Ledger.Labels(want.Height, ConsensusKeys(roster))
+	p, from := &control.Piece{For: *want, Next: *want}, want.Height
+	if withBlocks && want.Part == 0 {
+		from = 0
+	}
+	labels := w.Ledger.Labels(from, ConsensusKeys(roster))
 	if len(labels) == 0 || labels[0].Chain != Chain(w.Network) || !roster.SameEra(w.Network.Roster()) {
 		return nil
 	}
-	label := labels[0]
-	if uint64(label.Height) != want.Height {
-		return beginAt(labels[len(labels)-1].Height)
+	label, newest, part := labels[0], labels[len(labels)-1], []byte(nil)
+	switch offset := (int64(want.Part) - 1) * partBytes; {
+	case withBlocks && want.Part == 0:
+		part = wire.Marshal(&heading{newest, uint64(tip)})
+		p.Next.Height, p.Next.Block = uint64(newest.Height), uint64(newest.Height)+1
+	case uint64(label.Height) != want.Height:
+		return beginAt(newest.Height)
+	case want.Part == 0:
+		part = wire.Marshal(&heading{label: label})
+	case offset < label.Size:
+		part, p.Last = w.partAt(label, offset), !withBlocks && offset+partBytes >= label.Size
+	default:
+		part, p.Next.Block = w.blocksFrom(label.Chain, want.Block)
+		p.Last = p.Next.Block > uint64(tip)
 	}
-	p, part := &control.Piece{For: *want, Next: *want}, wire.Marshal(&label)
-	p.Next.Part++
-	if want.Part > 0 {
-		offset := min(int64(want.Part-1)*partBytes, label.Size)
-		part = make([]byte, min(partBytes, label.Size-offset))
-		p.Last = offset+partBytes >= label.Size
-		_, checked := w.intact.Load(label.Hash) // Once is enough, or a hostile witness could keep the member reading.
-		if w.Ledger.ReadSnapshot(label, part, offset, p.Last && !checked) != nil {
-			return nil
-		}
-		if p.Last {
-			w.intact.Store(label.Hash, true)
-		}
+	if p.Next.Part++; part == nil {
+		return nil
 	}
 	var err error
 	if p.Sealed, err = w.sealer.seal(w.Network.ID(), roster, part); err != nil {
@@ -58,12 +77,37 @@ func (w *Witnesses) piece(roster *record.Roster, want *control.Place) *control.P
 	return p
 }
 
+// partAt returns one of a snapshot's, or nil. It gives the last only if the whole file is sound.
+func (w *Witnesses) partAt(label ledger.Label, offset int64) []byte {
+	part, last := make([]byte, min(partBytes, label.Size-offset)), offset+partBytes >= label.Size
+	_, checked := w.intact.Load(label.Hash) // Once is enough, or a hostile witness could keep the member reading.
+	if w.Ledger.ReadSnapshot(label, part, offset, last && !checked) != nil {
+		return nil
+	}
+	if last {
+		w.intact.Store(label.Hash, true)
+	}
+	return part
+}
+
+// blocksFrom returns a part's worth of a chain's blocks, and the height after them. The part is nil if the first is missing.
+func (w *Witnesses) blocksFrom(chain string, next uint64) (part []byte, _ uint64) {
+	for ; len(part) < partBytes && next <= uint64(w.Ledger.Status().Height); next++ {
+		s, err := w.Ledger.Stretch(int64(next)-1, int64(next))
+		if err != nil || s.Chain != chain || len(s.Blocks) != 1 {
+			break
+		}
+		part = append(part, s.Blocks[0]...)
+	}
+	return part, next
+}
+
 // A keptSnapshot is one that a volume has, by a label that the council has sealed.
 type keptSnapshot struct {
 	*volume
-	label ledger.Label
-	at    mark
-	key   *opener
+	heading
+	at  mark // the end of the blocks that follow it, by its member's word
+	key *opener
 }
 
 // snapshots returns, newest first, those that lie beyond a backup's end, for as long as that may lack something.
@@ -105,7 +149,7 @@ func (l *logs) snapshotIn(ctx context.Context, v *volume, eras []era) *keptSnaps
 	}
 	k := &keptSnapshot{volume: v, key: &opener{network: l.network.ID(), box: l.seed.Box()}}
 	for part := range k.parts(page.Data) {
-		if wire.UnmarshalPrefix(part, &k.label) != nil {
+		if wire.UnmarshalPrefix(part, &k.heading) != nil {
 			return nil
 		}
 		break
@@ -114,7 +158,7 @@ func (l *logs) snapshotIn(ctx context.Context, v *volume, eras []era) *keptSnaps
 	if i < 0 || !k.label.IsSealed(ConsensusKeys(l.network.Roster())) {
 		return nil
 	}
-	k.at = mark{eras[i].first.Era, k.label.Height}
+	k.at = mark{eras[i].first.Era, max(k.label.Height, int64(k.reach))}
 	return k
 }
 
@@ -129,19 +173,33 @@ func (k *keptSnapshot) parts(file []byte) iter.Seq[[]byte] {
 	}
 }
 
-// fetch returns nil unless the volume gives all that the label names.
-func (k *keptSnapshot) fetch(ctx context.Context) *ledger.Extract {
+// fetch returns nil unless the volume gives all that the label names, and that leads beyond a mark, with the blocks that follow it.
+func (k *keptSnapshot) fetch(ctx context.Context, n *record.Network, beyond mark) *ledger.Extract {
 	var file, data []byte
-	for more := true; more && int64(len(file)) < 2*k.label.Size+partBytes; {
+	for more := true; more && int64(len(file)) < 3*k.label.Size+maxTail; {
 		next := k.download(ctx, control.SnapshotFile, len(file))
 		file, more = append(file, next...), len(next) >= blocklog.MaxFile
 	}
-	first := true
-	for part := range k.parts(file) {
-		if !first {
-			data = append(data, part[:min(int64(len(part)), partBytes, k.label.Size-int64(len(data)))]...)
-		}
-		first = false
+	parts := slices.Collect(k.parts(file))
+	for parts = parts[min(1, len(parts)):]; len(parts) > 0 && int64(len(data)) < k.label.Size; parts = parts[1:] {
+		data = append(data, parts[0][:min(int64(len(parts[0])), partBytes, k.label.Size-int64(len(data)))]...)
 	}
-	return k.label.Extract(data)
+	x := k.label.Extract(data)
+	if x == nil {
+		return nil
+	}
+	known, err := eraOf(x, n)
+	if err == nil && len(parts) > 0 {
+		_, err = replayed(known, func(m ledger.Machine) error {
+			return x.Extend(ConsensusKeys(n.Roster()), m, func(offer ledger.Offer) {
+				for _, blocks := range parts {
+					offer(blocks)
+				}
+			})
+		})
+	}
+	if err != nil || beyond.compare(mark{k.at.era, x.Height()}) >= 0 {
+		return nil
+	}
+	return x
 }

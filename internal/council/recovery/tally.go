@@ -84,11 +84,12 @@ type tally struct {
 	heights   map[witness]int64             // of the member's own block whose checkpoint each last showed
 	vaults    map[witness]control.VaultName // by which gateways last answered
 	wants     map[witness]*control.Place    // of a snapshot
-	applied   int64                         // by the member
-	saved     int64                         // the highest that a quorum have had
-	wanted    int64                         // the highest that anything waits for
-	copied    int64                         // the highest in the member's own copy of the log: see logCopy
-	uncopied  int64                         // the highest that was saved while there was no such copy
+	tabs      map[witness]tab
+	applied   int64 // by the member
+	saved     int64 // the highest that a quorum have had
+	wanted    int64 // the highest that anything waits for
+	copied    int64 // the highest in the member's own copy of the log: see logCopy
+	uncopied  int64 // the highest that was saved while there was no such copy
 	keepers   keepers
 	// ceiling is the most that may count as saved, once this member has signed a restore that has no more.
 	ceiling int64
@@ -100,7 +101,7 @@ func (t *tally) follow(r *record.Roster) {
 		return
 	}
 	if t.roster == nil || !t.roster.SameEra(r) {
-		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, wants: map[witness]*control.Place{}, keepers: keepers{}}
+		*t = tally{words: map[witness]word{}, recalls: map[witness]word{}, heights: map[witness]int64{}, vaults: map[witness]control.VaultName{}, wants: map[witness]*control.Place{}, tabs: map[witness]tab{}, keepers: keepers{}}
 	}
 	t.roster, t.witnesses, t.ceiling = r, witnessesOf(r), math.MaxInt64
 }

@@ -13,6 +13,7 @@ import (
 // A witness cannot know how old the operators' backups are. So it drops a member's blocks only once it has a
 // later snapshot from that member, which is as good as a backup. It asks for one when the member's share of its room runs low.
 // So it does if its disk is new or a copy, since the witnesses that have the earlier blocks may be replaced in their turn.
+// That should not wait for the council's next snapshot, so it takes the last one, with the blocks since.
 
 const (
 	snapshotFile = "snapshot" // in a member's folder; it has parcels too
@@ -83,7 +84,7 @@ func (l *Log) review(t *tail, added int64) error {
 	case has > aim/count && own.blocks > own.snapshot && len(own.files) > 1:
 		t.trade.Store(&trade{old: own.files[:len(own.files)-1], most: most / count / 2})
 	case !exists(rooted) || host.Copied(rooted):
-		t.trade.Store(&trade{most: most / count / 2})
+		t.trade.Store(&trade{want: control.Soonest, most: most / count / 2})
 	}
 	left := most/count - has - added
 	t.slack, t.reviewed = min(left/2, 8*fileBytes), time.Now()
@@ -114,7 +115,7 @@ func (t *tail) take(p *control.Piece) {
 	if p == nil || present == nil || p.For != present.want {
 		return
 	}
-	if len(present.old) == 0 && p.For == (control.Place{}) && p.Next.Era == 0 && p.Next.Height <= youngBlocks {
+	if p.For == control.Soonest && p.Next.Era == 0 && p.Next.Height <= youngBlocks {
 		t.endTrade(nil)
 		return
 	}

@@ -14,7 +14,7 @@ import (
 // beginAt has a new log hear how far the council has come.
 func beginAt(t *testing.T, l *Log, tip control.Place) {
 	add(t, l, 1, 0, 1, nil)
-	if err := l.Append(1, 0, control.Parcel{Piece: &control.Piece{Next: tip}}); err != nil {
+	if err := l.Append(1, 0, control.Parcel{Piece: &control.Piece{For: control.Soonest, Next: tip}}); err != nil {
 		t.Fatal(err)
 	}
 }

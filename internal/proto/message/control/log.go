@@ -39,12 +39,17 @@ type Place struct {
 	Era    uint32
 	Height uint64
 	Part   uint32
+	Block  uint64 // unless it is 0, the newest snapshot will do, if the blocks from this one on follow it
 }
+
+// Soonest is the Place that asks for a snapshot which the member has already.
+var Soonest = Place{Block: 1}
 
 func (p *Place) Code(c *wire.Codec) {
 	c.U32(&p.Era)
 	c.U64(&p.Height)
 	c.U32(&p.Part)
+	c.U64(&p.Block)
 }
 
 // A Piece is a part of a snapshot, sealed as blocks are, and what to ask for next. Part 0 begins a snapshot afresh.
@@ -57,7 +62,7 @@ type Piece struct {
 func (p *Piece) Code(c *wire.Codec) {
 	p.For.Code(c)
 	p.Next.Code(c)
-	c.Bytes(&p.Sealed, 2*MaxPage)
+	c.Bytes(&p.Sealed, MaxParcel)
 	c.Bool(&p.Last)
 }
 
