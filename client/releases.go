@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/release"
@@ -9,6 +11,9 @@ import (
 // ReleaseWays is for the program hopscotch, which updates itself. It returns a function that lists the ways
 // to the network's copies of a release. They need no relay, and work however old the Client is.
 func (c *Client) ReleaseWays() func() []release.Way { return c.inner.ReleaseWays() }
+
+// FetchRosters lets ReleaseWays know which release the council has named. Call it only on a Client that is not to connect.
+func (c *Client) FetchRosters(ctx context.Context) { c.inner.FetchRosters(ctx) }
 
 // Suits reports whether a hopscotch:// link would leave a person's own choices as they are. It would if the
 // Store has no network, or has that one and uses no private relay. Give a link that came with an app only then.

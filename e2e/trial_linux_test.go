@@ -47,13 +47,20 @@ func (m *member) runsVersion(t *testing.T, version string) {
 
 // amendUntil passes an amendment, and waits until "hopscotchd show" says something.
 func (n *network) amendUntil(shown string, flags ...string) {
-	amendment := save(n.t, append([]string{"amend", "--network", n.file()}, flags...)...)
+	file := save(n.t, "fetch", n.link())
+	amendment := save(n.t, append([]string{"amend", "--network", file}, flags...)...)
 	for _, m := range n.all("council") {
-		save(n.t, "approve", "--dir", m.Dir, "--network", n.file(), "--yes", amendment)
+		save(n.t, "approve", "--dir", m.Dir, "--network", file, "--yes", amendment)
 	}
 	eventually(n.t, "the amendment has passed", func() error {
 		return contains(read(n.t, save(n.t, "show", "--network", save(n.t, "fetch", n.link()))), shown)
 	})
+}
+
+// name has the council name a release.
+func (n *network) name(p publisher, release string) {
+	version := strings.TrimSuffix(strings.TrimPrefix(filepath.Base(release), "hopscotch-"), ".update")
+	n.amendUntil(`may install the release "v`+version+`"`, "--release-key", p.fingerprint, "--release", release)
 }
 
 func TestARelayGoesBackFromReleasesThatPanicOrHangAndTakesTheMendedOne(t *testing.T) {
@@ -73,6 +80,7 @@ func TestARelayGoesBackFromReleasesThatPanicOrHangAndTakesTheMendedOne(t *testin
 	check(t, contains(said, "give no link"))
 
 	publish := func(release, wantInLog string) {
+		n.name(p, release)
 		save(t, "publish", "--release-key", p.fingerprint, "--dir", n.all("gateway")[0].Dir, release)
 		eventually(t, "the log says: "+wantInLog, func() error { return contains(read(t, relay.Dir, "relay.log"), wantInLog) })
 	}
@@ -237,6 +245,11 @@ func TestAStolenKeyAndAGatewayInstallNothingOnceTheCouncilNamesARelease(t *testi
 	said, err := exec.Command(user.program, "update", "--dir", user.Dir).CombinedOutput()
 	check(t, errors.Join(contains(said, "Installed v2.0.0"), err))
 	starts(old) // It reads the roster.
+
+	// Whoever has never connected learns of the naming from the link's gateways.
+	fresh := p.install(t, "v1.0.0")
+	said, err = exec.Command(fresh, "update", "--dir", t.TempDir(), n.link()).CombinedOutput()
+	check(t, errors.Join(contains(said, "Installed v2.0.0"), err))
 
 	// A relay asks only its portal, and that is now the thief's too.
 	for _, m := range portals {

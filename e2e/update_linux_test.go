@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -192,6 +193,7 @@ func TestAHandedOutFileConnectsAndUpdatesWhileTheDownloadSiteIsBlocked(t *testin
 	identity := r.saved().Identity.Seed
 
 	t.Logf("the release has %d bytes", len(read(t, second)))
+	c.tool("approve", "--yes", "--network", c.file(), "--dir", filepath.Join(c.dir, "council"), c.write("amendment", c.tool("amend", "--network", c.file(), "--release", second)))
 	c.tool("publish", "--dir", filepath.Join(c.dir, "gateway"), second)
 	p.awaitCopies(t, "v2.0.0", filepath.Join(c.dir, "portal"), filepath.Join(c.dir, "lifeline1"))
 	open() // It looks soon after it starts, and then twice a day.
@@ -247,7 +249,10 @@ func TestAClientThatIsTooOldForARelayUpdatesByAGatewayAndGetsOne(t *testing.T) {
 	n.program, n.env = future(t), p.servers()
 	program, release := p.install(t, "v1.0.0"), p.release(t, "v3.0.0")
 	n.start()
-	n.passAmendment(n.all("council")[1:], func(r *record.Roster) { r.Params.MinRevision = record.Revision + 1 })
+	n.passAmendment(n.all("council")[1:], func(r *record.Roster) {
+		r.Params.MinRevision = record.Revision + 1
+		r.NameRelease("v3.0.0", sha256.Sum256(read(t, strings.TrimSuffix(release, "update")+"index")))
+	})
 	gateways := n.all("gateway")
 	save(t, "publish", "--release-key", p.fingerprint, "--dir", gateways[0].Dir, release)
 	p.awaitCopies(t, "v3.0.0", dirsOf(n.all("gateway", "portal", "lifeline"))...)
@@ -299,6 +304,7 @@ func TestARelayUpdatesUnattendedAndKeepsItsPlaceAndItsCounts(t *testing.T) {
 	n.env = p.servers()
 	program, unwilling, release := p.install(t, "v1.0.0"), p.install(t, "v1.0.0"), p.release(t, "v2.0.0")
 	n.start()
+	n.name(p, release)
 	own := n.relay()
 	other := slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == own })[0]
 	n.kill(own, other)

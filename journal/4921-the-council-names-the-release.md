@@ -25,15 +25,15 @@ Each `Way` carries what its owner's roster names, so clients, relays, servers an
 
 ## What is left
 
-**A network that has named no release is not protected,** so the bug stays open for it. Three ways to make that the default were weighed:
+**A network that had named no release was not protected** at first. Three ways to make that the default were weighed:
 
 - A first roster that says "none yet". Every machine of an inventory founds the network by itself, so its name would then depend on which release ran there.
 - Programs that take nothing unnamed. Operators who follow the old guide would publish, raise `--min-revision`, and strand their users.
 - Only `--auto-update` takes nothing unnamed. Relays would stop updating with no word to the operator, who cannot see them.
 
-The last is the right next step, once portals can tell operators how many relays wait. Until then the guide, the changelog and `publish` ask for the amendment.
+The second was built later: see [bug 4373](bugs/4373-a-network-that-names-no-release.md).
 
-A relay that has only ever had a hostile portal can be kept from the newer rosters. A stopped client has old ones, so it refuses a newer release until it has run.
+A relay that has only ever had a hostile portal can be kept from the newer rosters.
 
 ## Tests and cost
 

@@ -111,7 +111,7 @@ this there too, with that server's --dir.`,
 			default:
 				fmt.Printf("Stored %s, but the server is not running. It will offer that once it is started.\n", r.Version())
 			}
-			fmt.Println(`Have the council name it, with "hopscotchd amend --release FILE". Once that has named a release, no other is copied or installed.`)
+			fmt.Println(`Programs install it only once the council has named it. If it has not, run "hopscotchd amend --release FILE".`)
 			return nil
 		}
 	},

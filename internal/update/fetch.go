@@ -343,7 +343,7 @@ func FromFile(ctx context.Context, keys Keys, path string) (*Fetcher, error) {
 		}
 		return a.Of(file), nil
 	}
-	ways := []release.Way{{Name: "the file", Piece: release.MaxFile, Get: get}}
+	ways := []release.Way{{Name: "the file", Unbound: true, Piece: release.MaxFile, Get: get}}
 	return &Fetcher{Keys: keys, Ways: func() []release.Way { return ways }}, nil
 }
 

@@ -17,7 +17,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/phrase"
 	"example.com/hopscotch/internal/proto/release"
 	"example.com/hopscotch/internal/update/updatetest"
@@ -548,11 +547,20 @@ func TestOnlyTheReleaseThatTheCouncilNamesIsInstalledAndNoServerCanHideIt(t *tes
 	}
 }
 
-func TestAStolenKeyInstallsNothingUnattendedWhereTheCouncilHasNamedNoRelease(t *testing.T) {
-	knownbug.Open(t, 4373, "the relay has installed it")
+// Bug 4373.
+func TestAStolenKeyInstallsNothingWhereTheCouncilHasNamedNoRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if unattended(t, installed(t, ""), time.Hour, 2*time.Hour, releaseOf("v9.0.0")) > 0 {
-			t.Error("the relay has installed it")
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Hour)
+		defer stop()
+		stolen := releaseOf("v9.0.0")
+		gateway := release.Way{Name: "gateway", Piece: release.MaxPiece, Get: stolen.Way("").Get}
+		w := &Watcher{Program: installed(t, ""), Dir: t.TempDir(), TooOld: func() bool { return false }, Ways: fetcher(gateway).Ways, Spread: time.Hour, Log: slog.New(slog.DiscardHandler)}
+		w.Restart = func() { t.Error("the relay has installed it") }
+		if w.Run(ctx); w.snapshot().newest != nil {
+			t.Error("the person is offered it")
+		}
+		if err := w.Program.Install(t.Context(), fetcher(gateway), verify(t, stolen), nil); err != errUnnamed {
+			t.Errorf("one that was heard of earlier gives %v", err)
 		}
 	})
 }

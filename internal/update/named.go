@@ -29,6 +29,8 @@ func (f *Fetcher) ways() []release.Way {
 	for _, way := range ways {
 		if way.Named.Version != "" {
 			f.council.named.Store(&way.Named)
+		} else if !way.Unbound {
+			f.council.named.CompareAndSwap(nil, new(release.Named)) // which no release matches
 		}
 	}
 	return ways
@@ -42,7 +44,7 @@ func (f *Fetcher) named() string {
 	return ""
 }
 
-// permits reports whether a release may be taken: the council has named it, or has named none.
+// permits reports whether a release may be taken: the council has named it, or no way so far has needed that.
 func (f *Fetcher) permits(r *Release) bool {
 	named := f.council.named.Load()
 	return named == nil || *named == release.Named{Version: r.version, Index: r.index}

@@ -28,6 +28,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/release"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -127,6 +128,7 @@ type Client struct {
 	unsaved          *wallet.Spare        // an invitation's, which may not be redeemed until its seed is on the disk
 	view             machine.View         // as of the machine's last step
 	puzzleStatus     Status               // of the puzzle being solved, if any
+	linkNames        release.Named        // see FetchRosters
 	linkJudged       bool                 // what is wrong with the link may be shown
 	status           Status
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/release"
@@ -35,11 +36,14 @@ func (c *Client) ReleaseWays() func() []release.Way {
 	}
 	return func() (ways []release.Way) {
 		c.mu.Lock()
-		servers, view, onRelay, held := c.servers, c.view, c.onRelay(), c.wallet.Pass
+		servers, view, onRelay, held, named := c.servers, c.view, c.onRelay(), c.wallet.Pass, c.linkNames
 		c.mu.Unlock()
+		if servers != nil {
+			named = servers.Network().Release()
+		}
 		defer func() {
-			for i := 0; servers != nil && i < len(ways); i++ {
-				ways[i].Named = servers.Network().Release()
+			for i := range ways {
+				ways[i].Named = named
 			}
 		}()
 		if servers == nil || !c.isStarted() { // A running client judges its link, and keeps its fronts up to date.
@@ -75,6 +79,24 @@ func (c *Client) ReleaseWays() func() []release.Way {
 		}
 		return slices.Concat(ways, direct[guards:], doors[usual:])
 	}
+}
+
+// FetchRosters asks which release the council has named, for a client that is not to be started. It asks only the link's
+// gateways, if there is one. If that fails, the ways name what the wallet does.
+func (c *Client) FetchRosters(ctx context.Context) {
+	if c.cfg.Link == nil {
+		c.servers.FetchRosters(ctx)
+		return
+	}
+	linked, err := discover.Bootstrap(ctx, c.discovery(nil), *c.cfg.Link)
+	if err != nil {
+		return
+	}
+	defer linked.Close()
+	if c.servers != nil {
+		_ = c.servers.Network().Extend(linked.Network().Rosters(0)...) // as far as they verify
+	}
+	c.update(func() { c.linkNames = linked.Network().Release() })
 }
 
 func (c *Client) isStarted() bool {

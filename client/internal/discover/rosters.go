@@ -112,6 +112,13 @@ func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
 	return err == nil
 }
 
+// FetchRosters tries to fetch any new ones, though nobody has said that there are some.
+func (c *Client) FetchRosters(ctx context.Context) {
+	if c.askUpdate(ctx, c.gateways, message.AskUpdate{}, timing{}, func(*message.Update) error { return nil }) == nil {
+		c.updateRosters(ctx)
+	}
+}
+
 // updateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
 func (c *Client) updateRosters(ctx context.Context) {
 	for c.rosterIsStale() || c.gateways.report.Load().roster > c.network.Roster().Version {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
@@ -15,6 +16,9 @@ import (
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/update"
 )
+
+// rostersWait bounds the wait for gateways that may be blocked, while lifelines are not.
+const rostersWait = 20 * time.Second
 
 var (
 	errRelayStopped = errors.New("a relay's updates come from its portal, since no gateway may learn its address: start the relay and give its --dir, or give a release's .update file")
@@ -59,6 +63,9 @@ func openFetcher(ctx context.Context, dir string, h *host.Host, arg string) (_ *
 	switch {
 	case direct:
 		fmt.Fprintln(os.Stderr, "Asking gateways and lifelines directly, and not through a running client.")
+		soon, cancel := context.WithTimeout(ctx, rostersWait)
+		defer cancel()
+		user.FetchRosters(soon)
 		return &update.Fetcher{Keys: self.Keys, Ways: user.ReleaseWays()}, tooOld, nil
 	case tooOld:
 		return borrowed, true, nil

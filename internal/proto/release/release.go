@@ -86,7 +86,10 @@ type Way struct {
 	// Direct says that the server sees the caller's address, or that the way uses up a lifeline's allowance.
 	// It is then used only if the person has asked, or their program is too old.
 	Direct bool
-	Named  Named                                      // by the caller's own roster, and never by the server
-	Piece  uint32                                     // the most to ask for at once
-	Get    func(context.Context, Ask) ([]byte, error) `json:"-"`
+	Named  Named // by the caller's own roster, and never by the server
+	// Unbound says that any release may be taken while the roster names none. That is for a file, which
+	// the person has chosen, and for servers, which install nothing, and must serve programs of revision 4.
+	Unbound bool
+	Piece   uint32                                     // the most to ask for at once
+	Get     func(context.Context, Ask) ([]byte, error) `json:"-"`
 }

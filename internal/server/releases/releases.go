@@ -47,6 +47,7 @@ var (
 	errRefused    = errors.New("it cannot tell whether there is a newer release, since the gateways are too busy to say: run \"hopscotchd publish\" here if there is")
 	errDistrusted = errors.New("a release has been published that is signed by no key that this server trusts, so it does not offer that: check its --release-key")
 	errUnnamed    = errors.New(`the gateways offer another release than the roster names: see "hopscotchd show", and then publish that one, or amend the roster with --release`)
+	errNoneNamed  = errors.New(`the roster names no release, so only programs of revision 4 install the one that is offered: amend it with --release`)
 	errUnread     = errors.New("it cannot read its release from the disk")
 )
 
@@ -79,7 +80,10 @@ func Open(cfg Config, dir string, log *slog.Logger, registry *metrics.Registry) 
 	s.failure.Store(new(error))
 	s.declare(cfg.Keys)
 	registry.Warn("release", func() error {
-		_, err := s.release()
+		held, err := s.release()
+		if n := s.network.Load(); held != nil && n != nil && n.Release().Version == "" {
+			err = errNoneNamed
+		}
 		return cmp.Or(err, *s.failure.Load())
 	})
 	return s
@@ -158,7 +162,7 @@ func (s *Store) copyNewer(ctx context.Context, network *record.Network, signer r
 		defer c.Close()
 		request := func(a release.Ask) []byte { return sign(network, signer, gateways[i].Key, a) }
 		way := c.SignedReleaseWay(fmt.Sprint("gateway ", i+1), false, request)
-		way.Named = network.Release()
+		way.Named, way.Unbound = network.Release(), true
 		ways = append(ways, way)
 	}
 	return s.copyFrom(ctx, ways)

@@ -58,5 +58,5 @@ func Release(version, build string, program []byte, signers ...Key) Files {
 
 // Way leads to an honest server that has the files.
 func (f Files) Way(name string) release.Way {
-	return release.Way{Name: name, Piece: release.MaxPiece, Get: func(ctx context.Context, a release.Ask) ([]byte, error) { return a.Of(f[a.Name]), ctx.Err() }}
+	return release.Way{Name: name, Unbound: true, Piece: release.MaxPiece, Get: func(ctx context.Context, a release.Ask) ([]byte, error) { return a.Of(f[a.Name]), ctx.Err() }}
 }
