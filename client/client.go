@@ -46,7 +46,7 @@ type Config struct {
 	// OnStatus, if not nil, is called for each change, in order. It must not block.
 	OnStatus func(Status)
 	// Dial, if not nil, opens the TCP connections to gateways and relays: for
-	// example from sockets that bypass a VPN.
+	// example from sockets that bypass a VPN. Without it, none is opened while "hopscotch connect --tun" runs.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// DialUDP does the same for relays on UDP. With Dial and without this, the
 	// client sends no UDP, and those relays are of no use to it.
@@ -157,6 +157,9 @@ func (cfg Config) parse() (connect.Config, error) {
 		return connect.Config{}, errors.New("a client needs a Store: try client.Dir")
 	}
 	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Proxied: cfg.DialsByProxy, WithoutTLS: cfg.WithoutTLS, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, ListenUDPFunc: cfg.ListenUDP, LookupFunc: cfg.LookupIP, OnlyIPv4Func: cfg.OnlyIPv4, NowFunc: cfg.Now}}
+	if cfg.Dial == nil {
+		inner.Host.Veto = host.RefuseCapture
+	}
 	if cfg.Dial == nil || cfg.DialsDirectly {
 		inner.LookupFront = inner.Host.LookupNetIP
 	}

@@ -377,6 +377,17 @@ func TestAPhoneIsCarriedWhicheverOfTwoInterfacesItsPacketsComeBy(t *testing.T) {
 
 func TestADeviceThatIsRemovedOnAFullDiskStaysRemoved(t *testing.T) {
 	tier.Slow(t)
+	// The space that is freed would let the list be written, so another name keeps it taken.
+	removeOnAFullDisk(t, "ln data/devices-stamps/* .")
+}
+
+// Bug 5014. The list is as revision 4 left it.
+func TestADeviceWithNoStampIsRemovedOnAFullDisk(t *testing.T) {
+	tier.Slow(t)
+	removeOnAFullDisk(t, `rm -r data/devices-stamps; sed -i 's/"stamped": *true/"stamped": false/' data/devices`)
+}
+
+func removeOnAFullDisk(t *testing.T, before string) {
 	c := newCountry(t)
 	h := c.newHome()
 	dir := filepath.Join(c.dir, h.name)
@@ -385,8 +396,7 @@ func TestADeviceThatIsRemovedOnAFullDiskStaysRemoved(t *testing.T) {
 	for _, name := range []string{"lost", "kept"} {
 		h.household("add", name, "--address", routerAddr)
 	}
-	// The space that is freed would let the list be written, so another name keeps it taken.
-	h.shell(h.inside, fmt.Sprintf("cd %s; ln data/devices-stamps/* .; head -c 2M /dev/zero >filler || true", dir))
+	h.shell(h.inside, fmt.Sprintf("cd %s; %s; head -c 2M /dev/zero >filler || true", dir, before))
 	if said := h.household("remove", "lost"); contains(said, "could not") == nil {
 		t.Errorf("%s", said)
 	}

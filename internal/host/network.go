@@ -31,13 +31,37 @@ func FamilyOf(ip netip.Addr) Families {
 
 // WatchNetwork calls changed whenever the machine gains, loses or changes its way out for a family, until ctx ends. It sends nothing.
 func (h *Host) WatchNetwork(ctx context.Context, changed func(Families)) {
-	for was := h.network(); Sleep(ctx, networkCheck); {
+	was, site := h.network(), site{}
+	for site.moved(was.v6, time.Now()); Sleep(ctx, networkCheck); {
 		now := h.network()
-		if families := now.changedSince(was); families != 0 {
+		if site.moved(now.v6, time.Now()) {
+			changed(BothFamilies)
+		} else if families := now.changedSince(was); families != 0 {
 			changed(families)
 		}
 		was = now
 	}
+}
+
+// movesEvery keeps a line that flips between two prefixes from ending every connection, and all evidence against a relay.
+const movesEvery = time.Minute
+
+// A site is the last public IPv6 prefix that the machine had. That tells apart two networks which give the same IPv4 address.
+type site struct {
+	prefix  netip.Prefix
+	movedAt time.Time
+}
+
+// moved takes the present prefix, if any, and reports whether that shows another network.
+func (s *site) moved(to netip.Prefix, now time.Time) (is bool) {
+	if !to.Addr().IsGlobalUnicast() || to.Addr().IsPrivate() {
+		return false
+	}
+	if is = s.prefix.IsValid() && s.prefix != to && now.Sub(s.movedAt) >= movesEvery; is {
+		s.movedAt = now
+	}
+	s.prefix = to
+	return is
 }
 
 // A network is told from others by where a new connection would leave from. IPv6 takes new addresses in one all the time.

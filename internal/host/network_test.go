@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAChangeOfRoutesNamesOnlyTheFamiliesThatDependOnThem(t *testing.T) {
@@ -29,6 +30,24 @@ func TestAChangeOfRoutesNamesOnlyTheFamiliesThatDependOnThem(t *testing.T) {
 	} {
 		if got := parse(c.now).changedSince(parse(c.was)); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+// Bug 4402.
+func TestAnotherPublicPrefixIsAnotherNetwork(t *testing.T) {
+	var s site
+	for i, c := range []struct {
+		second int64
+		prefix string
+		want   bool
+	}{
+		{0, "2001:db8:1::", false}, {1, "", false}, {2, "fd01::", false}, {3, "2001:db8:1::", false},
+		{4, "", false}, {5, "2001:db8:2::", true}, {6, "2001:db8:1::", false}, {7, "2001:db8:2::", false},
+		{70, "2001:db8:2::", false}, {71, "2001:db8:1::", true},
+	} {
+		if to, _ := netip.ParsePrefix(c.prefix + "/64"); s.moved(to, time.Unix(c.second, 0)) != c.want {
+			t.Errorf("step %d: %+v", i, c)
 		}
 	}
 }

@@ -200,8 +200,8 @@ func (h *House) Remove(name string) error {
 	gone := h.saved.Devices[i].Key
 	h.saved.Devices[i].standing, h.unsaved = barred, true
 	h.reconcile() // A slow disk does not delay this.
-	unstamped := host.RemoveStamp(stampFile(h.file, gone)) == nil
-	if err := h.commit(h.saved); err != nil && !unstamped {
+	marked := markRemoved(h.file, gone) == nil
+	if err := h.commit(h.saved); err != nil && !marked {
 		return failure(notYetRemoved, err)
 	}
 	h.saved = h.saved.without(func(e entry) bool { return e.Key == gone })

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"example.com/hopscotch/internal/host"
 )
@@ -25,6 +26,22 @@ func stampsFolder(file string) string { return file + "-stamps" }
 
 func stampFile(file string, device key) string { return filepath.Join(stampsFolder(file), device.id()) }
 
+const removalMark = "-removed-"
+
+// removalFile is an empty one, which a full disk allows too. It is for a device that has no stamp to delete, and lasts until the list is saved.
+func removalFile(file string, device key) string { return file + removalMark + device.id() }
+
+// markRemoved durably removes a device without writing the list.
+func markRemoved(file string, device key) error {
+	if host.RemoveStamp(stampFile(file, device)) == nil {
+		return nil
+	}
+	if err := os.WriteFile(removalFile(file, device), nil, 0o600); err != nil {
+		return err
+	}
+	return host.SyncDir(filepath.Dir(file))
+}
+
 func isMissing(path string) bool {
 	_, err := os.Stat(path)
 	return errors.Is(err, fs.ErrNotExist)
@@ -33,6 +50,10 @@ func isMissing(path string) bool {
 // checkStamps sets each device's standing, and drops those that have been removed. It reports whether the file is out of date.
 func (r *register) checkStamps(file string) (outdated bool) {
 	listed, hasStamps := len(r.Devices), !isMissing(stampsFolder(file))
+	*r = r.without(func(e entry) bool {
+		_, err := os.Stat(removalFile(file, e.Key))
+		return err == nil
+	})
 	if !r.Stamped && !hasStamps {
 		return listed > 0
 	}
@@ -91,4 +112,10 @@ func (r register) dropOtherStamps(file string) {
 		}
 	}
 	os.Remove(stampsFolder(file)) // if it is empty
+	others, _ := os.ReadDir(filepath.Dir(file))
+	for _, other := range others {
+		if strings.HasPrefix(other.Name(), filepath.Base(file)+removalMark) {
+			os.Remove(filepath.Join(filepath.Dir(file), other.Name()))
+		}
+	}
 }

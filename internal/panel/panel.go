@@ -71,6 +71,7 @@ type Panel struct {
 type state struct {
 	link       string
 	network    string // that the link names, if any
+	doubted    string // a private link that has been pasted, and not yet trusted
 	client     Client // nil while disconnected
 	proxy      string
 	parts      []Part
@@ -92,7 +93,20 @@ const (
 	dismiss    = "dismiss"
 	quit       = "quit"
 	goPublic   = "public"
+	trust      = "trust-private"
+	distrust   = "distrust-private"
 )
+
+// IsPrivate reports whether some text has a private relay's link. No roster lists that, so nothing shows whether it is a friend's or a censor's.
+func IsPrivate(text string) bool {
+	link, err := record.ParseUserLink(text)
+	return err == nil && link.Private != nil
+}
+
+// RiskOfPrivate is what a person is told before such a link is used.
+func RiskOfPrivate(l phrase.Language) string {
+	return l.Say("This link leads to a private relay, whose owner will see your address and that you use Hopscotch. Anyone can make such a link, so go on only if you had it from someone whom you trust.")
+}
 
 // Press does what a form asks. A button of a page that is out of date, or one that is pressed twice, does nothing.
 func (p *Panel) Press(form url.Values) {
@@ -102,8 +116,14 @@ func (p *Panel) Press(form url.Values) {
 	case s.closed:
 	case p.Run == nil:
 		p.pressParts(s.parts, form)
+	case button == connect && s.client == nil && IsPrivate(form.Get("text")):
+		p.update(func() { p.doubted, p.err = strings.TrimSpace(form.Get("text")), nil })
 	case button == connect && s.client == nil:
 		p.connect(Choice{Link: strings.TrimSpace(form.Get("text"))})
+	case button == trust && s.doubted != "":
+		p.connect(Choice{Link: s.doubted})
+	case button == distrust:
+		p.update(func() { p.doubted = "" })
 	case button == overDNS && s.client != nil && s.client.Status().OfferDNS:
 		p.connect(Choice{Link: s.link, OverDNS: true, WithoutTLS: p.chosen.WithoutTLS})
 	case button == withoutTLS && s.client != nil && s.client.Status().OfferWithoutTLS:
@@ -178,7 +198,7 @@ func (p *Panel) connect(c Choice) {
 	if link, err := record.ParseUserLink(c.Link); err == nil {
 		network = link.Network.String()
 	}
-	p.update(func() { p.link, p.network, p.err = c.Link, network, nil })
+	p.update(func() { p.link, p.network, p.doubted, p.err = c.Link, network, "", nil })
 	started := make(chan struct{})
 	p.running = start(func(ctx context.Context) {
 		err := p.Run(ctx, c, func(c Client, proxy string, parts ...Part) {

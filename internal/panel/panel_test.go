@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/phrase"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A rig is a panel, and the client behind it. Its puzzles take a minute.
@@ -54,6 +55,23 @@ func (r *rig) Invite(ctx context.Context, _ int) (string, error) {
 func (r *rig) press(text string, buttons ...string) {
 	for _, button := range buttons {
 		r.Press(url.Values{"do": {button}, "text": {text}})
+	}
+}
+
+// Bug 4378.
+func TestAPrivateLinkIsUsedOnlyOnceThePersonTrustsIt(t *testing.T) {
+	r := newRig(t)
+	link := record.PrivateLink{Link: record.Link{Network: record.Hash{1}, Gateways: []record.Gateway{{URL: "https://gateway.test/"}}}}.String()
+	r.press("Use this: "+link, connect, connect)
+	if page := r.Page(phrase.English); len(r.runs) > 0 || !strings.Contains(strings.Join(page.Text, ""), "will see your address") {
+		t.Fatalf("it ran %v, and says %q", r.runs, page.Text)
+	}
+	if r.press("", distrust, trust); len(r.runs) > 0 {
+		t.Fatal("a link that was declined is used")
+	}
+	r.press(link, connect)
+	if r.press("", trust, trust); len(r.runs) != 1 || r.runs[0].Link != link {
+		t.Errorf("it ran %v", r.runs)
 	}
 }
 

@@ -26,6 +26,10 @@ func (p *Panel) Page(l phrase.Language) statuspage.Page {
 		page = progress.Page(l, s.client.Status(), s.proxy, p.Now())
 	case s.client != nil:
 		page = s.runningPage(l, p.Now(), p.origin())
+	case s.doubted != "":
+		page.Headline, page.Text = l.Say("Not connected."), []string{RiskOfPrivate(l)}
+		page.AddButton(distrust, l.Say("Do not use this link"))
+		page.AddButton(trust, l.Say("I trust it, so connect"))
 	default:
 		page = s.idlePage(l, p.origin())
 	}

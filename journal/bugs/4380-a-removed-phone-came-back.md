@@ -20,6 +20,8 @@ A list of 259a0610 has no stamps, and is given them when it is first opened. The
 
 **The first fix lost devices** (5007), as a model that tried it found. With only the list put back, confirming one made the folder, and the rest then counted as removed. Now all get a stamp first, and one that is missing beside copies is only doubted. `TestACopyThatLacksStampsLosesNoDevice`.
 
-**Left.** A snapshot of a whole disk, and a backup from before stamps that replaces the whole folder, look just like the original. If the disk has been full since before stamps, a removal fails as it did, and says so (5014).
+**Left.** A snapshot of a whole disk, and a backup from before stamps that replaces the whole folder, look just like the original.
+
+**5014.** A model that tried the fix found that a list from before stamps, first read on a full disk, had none to delete. The removal is then an empty file, which needs no block either, and goes when the list is next saved. It costs nothing otherwise. `TestADeviceWithNoStampIsRemovedOnAFullDisk`.
 
 **Tests.** Also `TestADeviceThatIsRemovedOnAFullDiskStaysRemoved`, `TestARemovalThatTheDiskRefusedIsShownAndSavedLater`, `TestAListFromBeforeStampsKeepsItsDevices`.

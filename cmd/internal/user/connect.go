@@ -79,6 +79,9 @@ It is also a pluggable transport. In torrc:
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
 			if c.link = cmp.Or(fs.Arg(0), *link); !pt.Managed(os.Getenv) {
+				if err := askAboutPrivate(ctx, fs.Arg(0)); err != nil {
+					return err
+				}
 				return c.shutUnattended(ctx, run(ctx))
 			}
 			if c.tor, err = pt.Greet(os.Getenv, os.Stdout); err != nil {

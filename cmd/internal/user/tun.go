@@ -27,8 +27,6 @@ var errKeptOffline = errors.New(`this machine is kept offline, so that nothing l
 
 var errUnsealed = errors.New(`an interface lacks the filter of "connect --tun", so any guest that is bridged to it may be online WITHOUT the tunnel`)
 
-var errInsideTUN = errors.New(`another "hopscotch connect --tun" is running, and already carries every program on this machine. This client would show its relay to that one's portal, so it cannot run until that has stopped`)
-
 var tunOffCommand = cli.Command{
 	Name:    "tun-off",
 	Summary: "get the network back after \"connect --tun\" was killed",
@@ -146,22 +144,15 @@ func isAttended() bool {
 // stayOutOfTUN keeps h from dialling through another client's tunnel, now or later. A portal's egress would connect to the relay.
 func stayOutOfTUN(h *host.Host) error {
 	if h.Veto == nil { // The page uses h again for each connection.
-		h.Veto = insideTUN
+		h.Veto = host.RefuseCapture
 	}
-	return cmp.Or(insideTUN(), keptOffline())
-}
-
-func insideTUN() error {
-	if capture.Running() {
-		return errInsideTUN
-	}
-	return nil
+	return cmp.Or(host.RefuseCapture(), keptOffline())
 }
 
 // yieldToTUN fails once another client has the machine's traffic. That is long before this one could blame its relay, and pay to leave it.
 func yieldToTUN(ctx context.Context) (err error) {
 	for err == nil && host.Sleep(ctx, 250*time.Millisecond) {
-		err = insideTUN()
+		err = host.RefuseCapture()
 	}
 	return err
 }

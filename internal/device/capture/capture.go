@@ -12,8 +12,10 @@
 // It trusts the privileged programs of the machine and of guests on its line, which can alter the firewall or write past it.
 package capture
 
+import "example.com/hopscotch/internal/host"
+
 // Interface is the TUN interface's name.
-const Interface = "hopscotch0"
+const Interface = host.CaptureInterface
 
 // Remains says what the kernel has now of a capture whose process ended without calling Release.
 type Remains int

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -189,10 +188,7 @@ func Unsealed() bool {
 }
 
 // Running reports whether a process has the machine's traffic now. It needs no privilege.
-func Running() bool {
-	_, err := net.InterfaceByName(Interface)
-	return err == nil
-}
+func Running() bool { return host.RefuseCapture() != nil }
 
 func explain(step string, err error) error {
 	if errors.Is(err, os.ErrPermission) {

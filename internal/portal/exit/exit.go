@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
@@ -198,10 +199,11 @@ func (e *Exit) reach(ctx context.Context, target string, connect func(context.Co
 
 // allowed returns those of ips that clients may reach, in their plain forms. It fails if there is none.
 func (e *Exit) allowed(ips []netip.Addr, port uint16) (addrs []netip.AddrPort, _ error) {
+	monitored := port >= metrics.FirstMonitoredPort && port <= metrics.LastMonitoredPort
 	for _, ip := range ips {
 		addr := netip.AddrPortFrom(e.plain(ip), port)
 		public := host.IsPublic(addr.Addr()) && !mayLeadInside(addr.Addr(), e.nat64.areAnnounced())
-		if (public || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
+		if (public && !monitored || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
 			addrs = append(addrs, addr)
 		}
 	}

@@ -41,6 +41,9 @@ func TestExitPolicy(t *testing.T) {
 		{target: "[2606:4700::1]:443", want: "[2606:4700::1]:443"},
 		{target: "mixed.example:80", want: "1.1.1.1:80"},
 		{target: "inside.example:80"},
+		{target: "1.1.1.1:9720"}, // Bug 4385.
+		{target: "mixed.example:9724"},
+		{target: "1.1.1.1:9725", want: "1.1.1.1:9725"},
 		{target: "MIXED.Example.:80", want: "1.1.1.1:80"},
 		{target: "Faß。example:80", want: "[2606:4700::1]:80"},
 		{target: "-a_b-.example:80", want: "1.1.1.1:80"},

@@ -18,6 +18,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/founding"
 )
@@ -48,8 +49,6 @@ type Server struct {
 	Descriptor *founding.Descriptor // nil until its machine has made one
 	line       int
 }
-
-const firstMonitoredPort = 9720
 
 var (
 	roles       = []string{"council", "gateway", "portal", "lifeline", "node"}
@@ -294,7 +293,7 @@ func (s *Server) Ports() []netip.AddrPort {
 
 // Monitored returns where the inventory's monitors read the server's metrics. Each role has a port of its own.
 func (s *Server) Monitored() netip.AddrPort {
-	return netip.AddrPortFrom(s.Address.Addr(), firstMonitoredPort+uint16(slices.Index(roles, s.Role)))
+	return netip.AddrPortFrom(s.Address.Addr(), metrics.FirstMonitoredPort+uint16(slices.Index(roles, s.Role)))
 }
 
 // web returns where a gateway or lifeline, or its nginx, takes HTTPS.
