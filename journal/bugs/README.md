@@ -811,3 +811,5 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience; an older relay's word was not answered (5443).
 - [5442](5442-other-homes-deaths.md) Other homes' deaths cost a voucher (open for silent ones).
 - [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
+- [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
+- [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.
