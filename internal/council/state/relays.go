@@ -65,6 +65,8 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		err = s.seating.GiveUp(e.Relay, portal.Key)
 	case e.Change == control.Spent:
 		err = s.seating.Spend(e.Relay, portal.Key)
+	case e.Change == control.Gone && e.Refused && s.Follows(seating.Revision5Rules):
+		err = s.seating.Stopped(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Gone:
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Withdrawn:
@@ -72,6 +74,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	case e.Change == control.PortClosed:
 		// Otherwise a flood at its port would earn its home a successor.
 		if status.Homes > 0 {
+			s.seating.Failing(e.Relay, portal.Key)
 			return errInService
 		}
 		err = s.seating.Gone(e.Relay, portal.Key, false)

@@ -37,6 +37,7 @@ const (
 	KindOfferLog       Kind = 91
 	KindOfferRoster    Kind = 12
 	KindOfferDirectory Kind = 13
+	KindPulse          Kind = 11
 	// To gateways, for relays behind NAT.
 	KindCall    Kind = 14
 	KindCollect Kind = 15
@@ -67,6 +68,7 @@ const (
 	KindSearch      Kind = 63
 	KindSTUN        Kind = 80
 	KindParcel      Kind = 92
+	KindReadmit     Kind = 93
 	KindTicket      Kind = 64
 	KindShortMove   Kind = 65 // only under a ticket
 
