@@ -137,6 +137,7 @@ type hole struct {
 	net.PacketConn
 	hangUp context.CancelFunc
 	heard  func()
+	late   bool // the relay's datagram did not come in await
 
 	mu   sync.Mutex
 	to   netip.AddrPort
@@ -151,7 +152,8 @@ func (h *hole) await(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, holeWait)
 	reading.Go(func() {
 		defer cancel()
-		h.Read(make([]byte, 1500))
+		_, err := h.Read(make([]byte, 1500))
+		h.late = err != nil
 	})
 	<-ctx.Done()
 	h.SetReadDeadline(time.Now())
@@ -191,7 +193,10 @@ func (h *hole) Read(p []byte) (int, error) {
 		if to := h.remote(); addrOf(from) == to {
 			h.opened(to.Port()) // The relay's datagram is quicker than its receipt.
 			h.heard()
-			return n, nil
+			if !h.late || n > MaxOpener {
+				return n, nil
+			}
+			h.late = false // It answers nothing that was sent since, so it must not be timed as a round trip.
 		}
 	}
 }

@@ -83,3 +83,32 @@ func TestAFrugalDialSendsItsFlightOnce(t *testing.T) {
 		})
 	}
 }
+
+// Bug 5562. The line's meter takes the wait for a socket's first datagram as a round trip.
+func TestALateOpenerIsNotTakenForAnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, d := memnet.New(50*time.Millisecond), newTestDoor()
+		d.socket, _ = network.Host(d.self.Addr.Addr().String()).ListenUDPFunc(d.self.Addr.String())
+		defer d.socket.Close()
+		heard := false
+		conn, err := Caller{
+			Frugal: true, Open: network.Host(caller.Addr().String()).OpenUDP, Heard: func() { heard = true },
+			Locate: func(_ context.Context, socket net.PacketConn, _ netip.Addr) (netip.AddrPort, error) {
+				return addrOf(socket.LocalAddr()), nil
+			},
+			Send: func(ctx context.Context, call *Call) (message.Receipt, error) {
+				time.Sleep(holeWait)
+				return d.Open(ctx, &call.Sealed, Tag{}, netip.Addr{}, d.self.Addr.Port())
+			},
+		}.Through(carrier.Dialer{Now: time.Now}, d.self, time.Now()).Sockets.DialUDP(t.Context(), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		time.Sleep(time.Second)
+		d.socket.WriteTo(make([]byte, 1200), conn.LocalAddr())
+		if n, err := conn.Read(make([]byte, 1500)); n != 1200 || !heard {
+			t.Errorf("it read %d bytes: %v", n, err)
+		}
+	})
+}

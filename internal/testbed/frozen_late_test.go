@@ -2,6 +2,7 @@ package testbed_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,23 @@ func TestADistantFrozenLineReachesARelayBehindNATWithinAMinute(t *testing.T) {
 		w.Expect(testbed.Cost{})
 		if wait := p.LongestWait(); wait > time.Minute && !w.T.Failed() {
 			w.T.Errorf("a page took %v", wait)
+		}
+	})
+}
+
+// Bug 5563. Each call ended just before its silence would have shown that the front's connection had frozen, so the next used it too.
+func TestADistantFrozenLineDoesNotLoseItsGatewaysToCalls(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		p := w.People[0]
+		p.FreezeLine()
+		w.Delay(time.Second, p)
+		p.Open()
+		for range 1000 {
+			if time.Sleep(100 * time.Millisecond); strings.Contains(p.Client.Status().Reason, "no gateway can be reached") {
+				w.T.Fatal(p.Client.Status().Reason)
+			}
 		}
 	})
 }

@@ -38,4 +38,10 @@ Every handshake used up its 16 KB in repeats, so the relay looked blocked.
 
 **Still open,** as a wait. Behind NAT each strand needs a call, and each call a new connection to a gateway. At a round trip of 2 s, pages take minutes. One call for several holes would shorten that.
 
+## A third look
+
+A trace of every strand and call found two bugs of their own, 5562 and 5563, which have [their own file](5562-calls-on-a-distant-line.md). With both mended a page takes 98 to 132 s, where it took 129 to 216 s with the first alone (eight runs each, on the fake clock).
+
+Most of the rest is the strands' size. The first connection freezes with QUIC's repeats in flight, so it seems to have carried only 7 to 10 KB, and the braid then cuts every strand to 1,400 bytes, where 6,000 would fit. Always taking 6,000 gave 68 to 182 s in six runs. That is still over the minute, and would break lines that really allow less, so it was not kept.
+
 **Tests.** `TestAFrugalDialSendsItsFlightOnce`, `TestAStrandPassesOverAPortThatAnotherHasJustHad`, `TestLateAnswersMakeNoStrandFreeze`, `TestLateAnswersOnAFrozenLineCostNoVoucher`. `TestADistantFrozenLineReachesARelayBehindNATWithinAMinute` is marked.

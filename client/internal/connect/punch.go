@@ -113,10 +113,16 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, guess freez
 			return mapping.Addr, err
 		},
 		Send: func(ctx context.Context, call *punch.Call) (message.Receipt, error) {
-			ctx, cancel := context.WithTimeout(ctx, holeLife)
+			// It waits on for a receipt that is too late, since only a long silence shows that a front's connection has frozen.
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(ctx, max(holeLife, 6*c.servers.Line().RTT()))
 			defer cancel()
 			call.Operator = relay.Operator
-			return c.servers.Call(ctx, &call.Call, call.IsAnsweredBy, dialer.Attempt)
+			r, err := c.servers.Call(ctx, &call.Call, call.IsAnsweredBy, dialer.Attempt)
+			if time.Since(began) > holeLife {
+				return message.Receipt{}, context.DeadlineExceeded
+			}
+			return r, err
 		},
 		Opened: func(port uint16) {
 			if c.relayPort.Store(&relayPort{relay.Key, port}); reached != nil {
