@@ -13,7 +13,6 @@ import (
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -92,8 +91,8 @@ func TestFlightsAreAnsweredOnceWhenAPortalStartsBehind(t *testing.T) {
 	}
 }
 
-// The council is down, and a portal and its relay both start without the time.
-func TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees(t *testing.T) {
+// The council is down, and a portal and its relay both start without the time. The client knows no skew.
+func TestARelayBelievesNoPortalsOwnClock(t *testing.T) {
 	for name, behind := range map[string]time.Duration{"they agree": 0, "the relay's is behind": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			inWorldOf(t, 1, func(w *world) {
@@ -112,7 +111,7 @@ func TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees(t *testing.T) {
 				if err == nil {
 					conn.Close()
 				}
-				if status, _ := r.now(); (err == nil) != (behind == 0) || strings.Contains(status.Reason, "clock") != (behind != 0) {
+				if status, _ := r.now(); err == nil || !strings.Contains(status.Reason, "cannot confirm the time") {
 					w.Errorf("a client got %v, and the relay says: %s", err, status.Reason)
 				}
 				for _, m := range w.members {
@@ -184,34 +183,13 @@ func TestFlightsAreAnsweredOnceWhenBothClocksAreBehind(t *testing.T) {
 	})
 }
 
-// snapshot stands for one of the whole disk, which leaves no trace.
-func snapshot(horizon string) {
-	host.WriteStamped(horizon, []byte(time.Now().Add(-time.Hour).Format(time.RFC3339Nano)))
-}
-
-// With a snapshot, that looks to both like the first case of TestARelayBelievesAPortalsOwnClockOnlyIfItsOwnAgrees. That is bug 54.
-func TestWithBothClocksBehindAndASnapshotAFlightIsAnsweredOnlyOnceMore(t *testing.T) {
-	inWorldOf(t, 1, func(w *world) {
-		r, flight := rebootBehind(w, snapshot)
-		conn, err := w.dial(w.Context(), clientIP, r.Contact.Addr.String())
-		if err != nil {
-			w.Fatal(err)
-		}
-		defer conn.Close()
-		conn.SetDeadline(time.Now().Add(10 * time.Second))
-		conn.Write(flight)
-		if _, err := conn.Read(make([]byte, 1)); err != nil {
-			w.Fatal("the first replay was not answered, so this shows nothing: ", err)
-		}
-		w.ignores(r.Contact.Addr.String(), "a flight that it has answered again", flight)
-	})
-}
-
+// Bug 54. The snapshot is of a release that kept a horizon: a time after every flight that it had answered.
 func TestARelayFromASnapshotAnswersNoFlightTwice(t *testing.T) {
 	tier.Slow(t)
-	knownbug.Open(t, 54, "a flight that the last process answered")
 	inWorldOf(t, 1, func(w *world) {
-		r, flight := rebootBehind(w, snapshot)
+		r, flight := rebootBehind(w, func(horizon string) {
+			host.WriteStamped(horizon, []byte(time.Now().Add(-time.Hour).Format(time.RFC3339Nano)))
+		})
 		w.ignores(r.Contact.Addr.String(), "a flight that the last process answered", flight)
 	})
 }

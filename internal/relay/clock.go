@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -57,20 +56,28 @@ func (r *relay) askDate(ctx context.Context) {
 
 func clockFile(dir string) string { return filepath.Join(dir, "data", "clock") }
 
-// saveClock keeps the council's time for the next process, until the machine restarts. It reports whether it has.
-func (r *relay) saveClock() bool {
-	if !r.timed.Load() {
-		return false
+// keepClock saves the council's time for the next process, which can use it until the machine restarts.
+func (r *relay) keepClock(ctx context.Context) {
+	const check, every = 5 * time.Second, time.Minute
+	var saved time.Time
+	for live := r.Dir != ""; live; {
+		live = host.Await(ctx, check, r.opening, nil)
+		if r.timed.Load() && (!live || time.Since(saved) >= every) && r.saveClock() == nil {
+			saved = time.Now()
+		}
 	}
+}
+
+func (r *relay) saveClock() error {
 	path, saved := clockFile(r.Dir), r.clock.Save()
 	err := r.saved.disk.Try(func() error { return host.WriteFile(path, saved, 0o600) })
 	r.saved.disk.Note(path, err)
-	return err == nil
+	return err
 }
 
 // recallTime goes on from the last process's time, if that can be had. It is better than a portal's guess.
 func (r *relay) recallTime() {
-	if r.timed.Load() || r.horizon.Equal(unknownHorizon) {
+	if r.timed.Load() {
 		return
 	}
 	if last := r.lastClock(); last.IsSet() {
@@ -109,13 +116,9 @@ func (r *relay) takeTime(d *uplink.Decision, sent time.Time) {
 	if !r.timed.Load() {
 		r.clock.Set(d.Time)
 	}
-	// A portal's own clock is believed only if this machine's agrees.
-	switch wall := r.clock.Wall(); {
-	case !d.Guessed:
+	// A guess opens nothing, even if this machine's clock agrees. Both may be behind, and its disk an old one. See wantedSkew.
+	if !d.Guessed {
 		r.open(d.Time)
-	case r.horizon.Equal(unknownHorizon):
-	case r.notBefore().IsZero() && wall.Sub(d.Time).Abs() <= timestampLeeway+time.Since(sent):
-		r.open(slices.MaxFunc([]time.Time{wall, d.Time, r.horizon}, time.Time.Compare))
 	}
 }
 
@@ -146,7 +149,7 @@ func (in *instance) wantedSkew() time.Duration {
 }
 
 // noTime tells the volunteer of that.
-const noTime = "the portal cannot confirm the time, so until the network is back the relay answers only those who have looked it up again; unless the relay is new, or its data was lost or restored, check this machine's clock"
+const noTime = "the portal cannot confirm the time, so until the network is back the relay answers only those who have looked it up again"
 
 // maxStatusLag is the longest round trip that excuses a late status. With uplink.MaxStatusDelay
 // it is under the 5 s of silence after which a relay whose uplink is open can be replaced.

@@ -116,7 +116,6 @@ type relay struct {
 	opened   atomic.Pointer[time.Time] // see open
 	opening  chan struct{}             // opened has changed
 	early    *premature
-	horizon  time.Time              // of the last run
 	local    netip.AddrPort         // that it listens on
 	doors    []door                 // that it may use, the present one first
 	noHoles  atomic.Pointer[string] // why punching has failed, if it has
@@ -167,7 +166,7 @@ func loadRelay(cfg Config) (*relay, error) {
 	r.endSearch()
 	r.doors = r.allDoors(cmp.Or(r.saved.read().Placed, r.saved.read().Door))
 	r.applications = map[door]*uplink.Application{}
-	r.horizon, r.opening = loadHorizon(cfg.Dir), make(chan struct{}, 1)
+	r.opening = make(chan struct{}, 1)
 	r.meter = newMeter(cfg.Caps, r.saved, r.date, cfg.Metrics)
 	r.meter.wall = cfg.Host.Now
 	if cfg.Private != nil { // It may well have one user.
@@ -188,7 +187,7 @@ func (r *relay) run(ctx context.Context) error {
 	defer cancel()
 	tasks.Go(func() { r.saveUsage(ctx) })
 	tasks.Go(func() { r.meter.keepTally(ctx) })
-	tasks.Go(func() { r.keepHorizon(ctx) })
+	tasks.Go(func() { r.keepClock(ctx) })
 	tasks.Go(func() { r.early.keep(ctx, &r.saved.disk) })
 	return r.runAtSomeDoor(ctx)
 }

@@ -57,7 +57,6 @@ func TestARelayServesAfterItAndItsPortalLoseTheirDisks(t *testing.T) {
 		w.Members.Kill()
 		own.Kill()
 		os.Remove(filepath.Join(own.Dir(), "data", "clock"))
-		os.Remove(filepath.Join(own.Dir(), "data", "horizon"))
 		w.Portals[0].LoseDisk()
 		w.Portals[0].Start()
 		own.Start()
