@@ -28,6 +28,9 @@ func keysWithout(w *world, members int) {
 	first, _ := w.realLookup(user)
 	user.signal(syscall.SIGTERM)
 	witness := neighbour(user, ids)
+	for tries := 0; witness == nil && tries < 5; tries++ { // The client may have been the first in its home.
+		witness = neighbour(user, w.crowd(4))
+	}
 	if witness == nil || len(first) == 0 {
 		panic("no witness in the client's home")
 	}
