@@ -54,7 +54,7 @@ func (m *server) dispatch(ctx context.Context, from netip.AddrPort, req *message
 	defer place.Close()
 
 	// These need an up-to-date state, so a member that is catching up does not answer them.
-	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindQuestion, message.KindTicket, message.KindJoin, message.KindTag, message.KindSearch}, req.Kind) {
+	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindHomeKey, message.KindCouncilKeys, message.KindQuestion, message.KindTicket, message.KindJoin, message.KindTag, message.KindSearch}, req.Kind) {
 		m.Ledger.AwaitReady(ctx)
 		if _, ready := m.ID(); !ready {
 			return m.Failed(ledger.ErrNotReady)
@@ -65,6 +65,10 @@ func (m *server) dispatch(ctx context.Context, from netip.AddrPort, req *message
 		return m.clients.Vouch(ctx, req)
 	case message.KindHome:
 		return m.clients.Home(ctx, req)
+	case message.KindHomeKey:
+		return m.clients.HomeKey(ctx, req)
+	case message.KindCouncilKeys:
+		return m.clients.CouncilKeys()
 	case message.KindQuestion:
 		return m.clients.Question(ctx, from, req)
 	case message.KindTicket:

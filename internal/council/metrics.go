@@ -15,6 +15,7 @@ func (m *server) publishMetrics() {
 	r := m.Metrics
 	r.Check("council", m.health)
 	r.Warn("log", m.logWarning)
+	r.Warn("keys", m.rosters.KeysWarning)
 	m.publishLedger()
 	m.publishSeating()
 	r.ExactFunc("council_clock_skew_seconds", "How far the wall clock is ahead of the network's time.", func() float64 { return m.Clock.Skew().Seconds() })

@@ -291,7 +291,7 @@ func (a *attachment) acceptRegistration(w *uplink.Write, reg *record.Registratio
 	// A member that has restarted has lost its copy, and needs it if clients are complaining.
 	wanted := !w.Repeat || a.liveness.Watched(a.relay.key) && reg.Signature != record.Signature{}
 	if out := &a.outbox; wanted && len(out.registrations) < maxUnsent {
-		out.registrations = append(out.registrations, copied{w.Registration, a.escrowOf(a.relay)})
+		out.registrations = append(out.registrations, copied{w.Registration, a.escrowOf(a.relay, reg.Grant)})
 		host.Wake(out.news)
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
@@ -59,6 +60,7 @@ type relay struct {
 	pinged   <-chan struct{}     // see stillHere
 	agreed   *control.RelayState // nil until a threshold of members say the same
 	escrow   func() []byte       // see escrowOf
+	escrowTo bls.Key
 	tenure   tenure
 	dropped  bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }

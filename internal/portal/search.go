@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/portal/grants"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/portal/siblings"
 	"example.com/hopscotch/internal/proto/message/control"
@@ -22,15 +21,15 @@ import (
 // maxSearches bounds those in progress. The rest begin when clients ask again.
 const maxSearches = 512
 
-// escrowOf returns what gives r's control.Escrow, or nil if the portal has no grant to take the council's key from.
+// escrowOf returns what gives r's control.Escrow, under the council's key in a grant, or nil if that is not one of r's.
 // The caller holds p.mu, and must not when it calls the result.
-func (p *portal) escrowOf(r *relay) func() []byte {
-	if r.escrow != nil {
-		return r.escrow
-	}
-	if usable := p.grants.Usable(r.key, grants.All); len(usable) > 0 {
-		council, contact := usable[0].Council, *r.contact
-		r.escrow = sync.OnceValue(func() []byte {
+func (p *portal) escrowOf(r *relay, g record.Grant) func() []byte {
+	if r.escrow == nil || r.escrowTo != g.Council {
+		if !p.grants.Stands(r.key, func(held record.Grant) bool { return held == g }) {
+			return nil
+		}
+		council, contact := g.Council, *r.contact
+		r.escrowTo, r.escrow = council, sync.OnceValue(func() []byte {
 			e, err := p.operator.Escrow(p.Network.ID(), council, r.key, contact)
 			if err != nil { // Nobody could seal a registration to that key either.
 				return nil

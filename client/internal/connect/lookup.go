@@ -218,7 +218,7 @@ func (c *Client) refresh() error {
 		answer, err := c.requestHome(c.ctx, discover.HomeRequest{Identity: id})
 		c.update(func() {
 			if err == nil && c.wallet.Identity.Seed == id.Seed {
-				c.wallet.Identity = answer.Identity
+				c.wallet.Identity = c.wallet.Identity.Updated(answer.Identity)
 			}
 		})
 	}
@@ -226,5 +226,18 @@ func (c *Client) refresh() error {
 	c.tunnel.Forget(c.servers.Network().Removed)
 	c.found(id, l.Candidates, l.Majority)
 	c.save()
+	if w := c.snapshot(); !w.Private {
+		_ = c.servers.PrefetchKeys(c.ctx, w.Identity) // There are days in which to try again.
+	}
 	return errors.Join(lookupErr, err)
+}
+
+// keepKey saves another key to the client's home.
+func (c *Client) keepKey(fetched *wallet.Identity) {
+	c.update(func() {
+		if id := c.wallet.Identity; id != nil && id.Seed == fetched.Seed {
+			c.wallet.Identity = id.Updated(fetched)
+			c.wg.Go(c.save)
+		}
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
@@ -66,6 +67,8 @@ type Config struct {
 	Experience *gatewayhttp.Experience // may be nil
 	DNS        *gatewaydns.Channel     // may be nil, and needs Experience
 	Begun      uint32                  // an epoch in which an earlier run heard from the council, or 0
+	// OnKey, if not nil, is given each key that is fetched for an identity's home, to keep it.
+	OnKey func(*wallet.Identity)
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
 }
@@ -83,7 +86,9 @@ type Client struct {
 	unwatched atomic.Pointer[time.Time] // when the last question about a failing relay ended, if it brought no fresh fact
 	moveDelay atomic.Int64              // how long the last answer said that a move would wait, so that it is not sent again meanwhile
 
-	opened atomic.Pointer[[]record.Opener] // of the last relays that were unsealed
+	opened      atomic.Pointer[[]record.Opener] // of the last relays that were unsealed
+	keysChecked atomic.Pointer[keyCheck]
+	onKey       func(*wallet.Identity)
 
 	headers  [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
 	shard    atomic.Pointer[keyspace.Shard]    // the last fetched
@@ -95,7 +100,7 @@ type Client struct {
 
 // New returns a Client, which must be closed. It does not use the network yet.
 func New(cfg Config) *Client {
-	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock}
+	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock, onKey: cfg.OnKey}
 	if c.gateways == nil {
 		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, follow(c.network))
 	}

@@ -43,7 +43,7 @@ var ErrStay = errors.New("your home is getting a new relay")
 type Shown struct {
 	Records [][]byte        // unverified
 	Relays  []record.Relay  // those of them that are genuine and live, and open
-	Sealed  []record.Key    // the relays of those that do not open
+	Sealed  []record.Key    // the relays of those that do not open with the right key
 	Epoch   *keyspace.Epoch // against which they were verified; nil if there are none
 	Judged  time.Time       // when they were verified, by time.Now
 }
@@ -98,16 +98,28 @@ func (c *Client) verifier(ctx context.Context, expected bool) func(*wallet.Ident
 		if s.Epoch, _ = c.Header(ctx, c.Epoch()); s.Epoch == nil {
 			return s
 		}
-		s.Judged = time.Now()
-		for _, entry := range lookup.Merge(c.network, s.Epoch.Number(), s.Epoch.RegionSecret(id.Home.Secret).Region(), records, c.clock.Span()) {
-			if opened := c.unseal(id, []*record.Entry{entry}); opened != nil {
-				s.Relays = append(s.Relays, opened...)
-			} else {
-				s.Sealed = append(s.Sealed, entry.Grant().Relay)
-			}
+		if lacking := s.open(c, id); lacking != nil {
+			id, _ = c.fetchKey(ctx, id, *lacking) // If that fails, it is as if no registration had come.
+			s.open(c, id)
 		}
 		return s
 	}
+}
+
+// open verifies and opens the Records. For its result, see unseal.
+func (s *Shown) open(c *Client, id *wallet.Identity) (lacking *bls.Key) {
+	s.Judged, s.Relays, s.Sealed = time.Now(), nil, nil
+	for _, entry := range lookup.Merge(c.network, s.Epoch.Number(), s.Epoch.RegionSecret(id.Home.Secret).Region(), s.Records, c.clock.Span()) {
+		switch opened, needs := c.unseal(id, []*record.Entry{entry}); {
+		case opened != nil:
+			s.Relays = append(s.Relays, opened...)
+		case needs != nil:
+			lacking = needs
+		default:
+			s.Sealed = append(s.Sealed, entry.Grant().Relay)
+		}
+	}
+	return lacking
 }
 
 // A homeTally collects members' answers to one home request.
@@ -146,7 +158,7 @@ func (c *Client) newHomeTally(req HomeRequest) *homeTally {
 
 // request signs the home request. With an offer the voucher's key signs, and so does the identity that
 // is being left. An invitation's voucher signs in the place of that identity, or beside it if there is one.
-func (t *homeTally) request(now time.Time) message.Request {
+func (t *homeTally) request(now time.Time) *message.HomeRequest {
 	t.box = new(t.seed.Box())
 	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.req.Avoid}
 	var from *record.Signer

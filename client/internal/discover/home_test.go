@@ -299,7 +299,7 @@ func TestARelayThatAnEarlierRunKnewOpensWithoutAPairing(t *testing.T) {
 	for opener, key := range map[record.Opener]record.HomeKey{right: {}, stale: c.HomeKey(home)} {
 		client := New(Config{Host: new(host.Host), Network: c.Network, Openers: []record.Opener{opener}})
 		defer client.Close()
-		if got := client.unseal(&wallet.Identity{Key: key}, []*record.Entry{entry}); len(got) != 1 || got[0].Contact() != known.Contact() {
+		if got, _ := client.unseal(&wallet.Identity{Key: key}, []*record.Entry{entry}); len(got) != 1 || got[0].Contact() != known.Contact() {
 			t.Errorf("with the right secret (%v), it opened %d", opener == right, len(got))
 		}
 	}

@@ -1,7 +1,6 @@
 package discover
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -9,8 +8,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/ask/client/saved"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -113,7 +112,9 @@ type epochLookup struct {
 	id    *wallet.Identity
 	tally *lookup.Tally // nil without a Shard
 	state lookup.Result
-	err   error // why the replicas could not be asked
+	err   error // why the replicas could not be asked, or a key not be fetched
+
+	lacking *bls.Key // see unseal
 
 	basis
 	gatewayTimes []timebound.Sample // of those that carried its rounds
@@ -244,6 +245,10 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 	if c.distrustRecalled(l) {
 		l = c.askReplicas(ctx, epoch, id, early, b)
 	}
+	if l.lacking != nil {
+		l.id, l.err = c.fetchKey(ctx, id, *l.lacking)
+		l.offer(c, early)
+	}
 	return l
 }
 
@@ -283,14 +288,19 @@ func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Ident
 		}
 		silent = err != nil // Each gateway has waited for as long as any will.
 		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
-		l.evaluate(c)
-		if early != nil && len(l.Candidates) > 0 {
-			early(l.Candidates)
-			l.evaluate(c) // That may have taken time.
-		}
+		l.offer(c, early)
 	}
 	l.awaitEpoch(ctx, c)
 	return l
+}
+
+// offer is evaluate, which also gives early any candidates.
+func (l *epochLookup) offer(c *Client, early func([]record.Relay)) {
+	l.evaluate(c)
+	if early != nil && len(l.Candidates) > 0 {
+		early(l.Candidates)
+		l.evaluate(c) // That may have taken time.
+	}
 }
 
 // persists reports whether to wait for more replicas, now that some have replied. To begin again would throw those replies away.
@@ -319,9 +329,9 @@ func (l *epochLookup) evaluate(c *Client) {
 	for range 2 {
 		l.Judged = time.Now()
 		l.judge(c)
-		l.Candidates = c.unseal(l.id, l.state.Candidates)
+		l.Candidates, l.lacking = c.unseal(l.id, l.state.Candidates)
 	}
-	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed, l.state.Unsure || l.disputed, nil
+	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed && l.lacking == nil, l.state.Unsure || l.disputed, nil
 	if l.PutOff, l.Hold, l.Ending = l.state.PutOff, l.state.Hold, l.state.Ending; l.Majority { // Fewer replicas may all have missed a withdrawal.
 		l.Relays = l.Candidates
 	}
@@ -366,21 +376,4 @@ func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
 		return nil
 	}
 	return times
-}
-
-// unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.
-// The last few relays that it has opened cost no time.
-func (c *Client) unseal(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
-	known := *cmp.Or(c.opened.Load(), new([]record.Opener))
-	var latest []record.Opener
-	for _, entry := range entries {
-		if relay, err := entry.Open(id.Key, known...); err == nil {
-			relays, latest = append(relays, relay), append(latest, relay.Opener())
-		}
-	}
-	if len(relays) > 0 {
-		latest = append(latest, known...)
-		c.opened.Store(new(latest[:min(len(latest), max(len(relays), saved.MaxRelays))]))
-	}
-	return relays
 }

@@ -122,14 +122,6 @@ func (id *Identity) tag() record.Hash {
 	return record.Sum("shelved paths", wire.Marshal(&id.Key))
 }
 
-// An Identity is a redeemed voucher.
-type Identity struct {
-	Seed      record.Seed
-	Home      record.Home
-	Key       record.HomeKey
-	CheckedIn uint32 // the epoch in which the council last heard from it
-}
-
 // A Spare is an unspent voucher, and the seed of the identity that it will buy.
 type Spare struct {
 	Seed    record.Seed
@@ -250,18 +242,15 @@ func (w *Wallet) Code(c *wire.Codec) {
 			w.Relays[i].Opener.Code(c)
 		}
 	}
+	if !c.Before(2) && c.More() {
+		w.Identity.codeLater(c)
+		w.Parked.codeLater(c)
+	}
 }
 
 func (s *Shelved) Code(c *wire.Codec) {
 	s.Of.Code(c)
 	s.Paths.Code(c)
-}
-
-func (id *Identity) Code(c *wire.Codec) {
-	id.Seed.Code(c)
-	id.Home.Code(c)
-	id.Key.Code(c)
-	c.U32(&id.CheckedIn)
 }
 
 func (s *Spare) Code(c *wire.Codec) {

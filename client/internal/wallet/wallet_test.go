@@ -59,9 +59,25 @@ func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 		t.Errorf("the tickets do not read back: %v", err)
 	}
 	old := new(wallet.Wallet)
-	const since = 1 + 4 + 1 + 8 + 32 // bytes: an empty list, HashMicros, Thinned, and one relay's RTT and Opener
+	const since = 1 + 4 + 1 + 8 + 32 + 1 // bytes: an empty list, HashMicros, Thinned, one relay's RTT and Opener, and no later keys
 	if err := wire.Unmarshal(before[:len(before)-since], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
 		t.Errorf("one that ends before their list does not open whole: %v", err)
+	}
+}
+
+func TestAHomesLastKeysAreKeptBesideItsFirst(t *testing.T) {
+	w := example()
+	for _, key := range []byte{1, 2, 1, 3, 4} {
+		w.Identity = w.Identity.WithKey(record.HomeKey{key})
+	}
+	want := []record.HomeKey{{4}, {3}, {2}, example().Identity.Key}
+	w.UsePrivate(new(record.PrivateLink))
+	got, err := wallet.Decode(w.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got.UsePrivate(nil); !reflect.DeepEqual(got.Identity.Keys(), want) || len(got.Relays) == 0 {
+		t.Errorf("it has the keys %x, and %d relays", got.Identity.Keys(), len(got.Relays))
 	}
 }
 

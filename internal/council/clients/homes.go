@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/moves"
+	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blssign"
@@ -109,12 +110,12 @@ func (d *Desk) Home(ctx context.Context, req *message.RawRequest) message.Reply 
 }
 
 func (d *Desk) homeRequest(ctx context.Context, req *message.RawRequest) message.Reply {
-	q, epoch := new(message.HomeRequest), d.Epoch()
+	q := new(message.HomeRequest)
 	if err := req.Decode(q); err != nil {
 		return d.Failed(err)
 	}
-	if uint64(q.Epoch)+1 < uint64(epoch) || q.Epoch > epoch+1 {
-		return message.Decline(message.WrongEpoch, "the home request is not for the present epoch")
+	if !d.isFresh(q) {
+		return staleRequest()
 	}
 	home, known := d.homeOf(q.Identity)
 	switch {
@@ -134,6 +135,8 @@ func (d *Desk) homeRequest(ctx context.Context, req *message.RawRequest) message
 	case state.OfferIsTooOld(d.Agreed(), q): // It would never be spent, so it could fill the ledger.
 		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
 	case q.Revision < record.OldestRevision: // No roster says so yet.
+		return mustUpdate()
+	case d.mayLackKey(q):
 		return mustUpdate()
 	case d.spentForAnother(q): // The signatures come first, so that only the voucher's holders are told.
 		return d.Failed(cmp.Or(d.Verify(q), record.ErrExpired))
@@ -162,18 +165,24 @@ func (d *Desk) homeRequest(ctx context.Context, req *message.RawRequest) message
 		}
 	}
 
-	decision, err := d.giveHome(ctx, home, q.Identity)
+	decision, err := d.giveSealed(ctx, (*state.State).Key, home, q)
 	if err != nil {
 		return d.Failed(err)
-	}
-	if decision.SealPart(d.Network.ID(), q.ReplyKey, bls.Signature(decision.Part)) != nil {
-		return d.Failed(errReplyKey)
 	}
 	if q.Voucher != nil { // whoever only checks in has a relay already
 		d.waits.end(*cmp.Or(q.From, &q.Identity))
 		decision.Records = d.relays.AwaitRegistration(ctx, home.ID)
 	}
 	return decision.Reply()
+}
+
+func (d *Desk) isFresh(q *message.HomeRequest) bool {
+	epoch := d.Epoch()
+	return uint64(q.Epoch)+1 >= uint64(epoch) && q.Epoch <= epoch+1
+}
+
+func staleRequest() message.Reply {
+	return message.Decline(message.WrongEpoch, "the home request is not for the present epoch")
 }
 
 // stopped returns the answer to a move that the ledger would not make as it stands.
@@ -203,11 +212,20 @@ func staleMove() message.Reply {
 
 var errReplyKey = fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
 
+// giveSealed is giveHome for one request, to whose reply key the part is sealed.
+func (d *Desk) giveSealed(ctx context.Context, under func(*state.State) *sharedkey.Key, home record.Home, q *message.HomeRequest) (*message.Decision, error) {
+	decision, err := d.giveHome(ctx, under, home, q.Identity)
+	if err == nil && decision.SealPart(d.Network.ID(), q.ReplyKey, bls.Signature(decision.Part)) != nil {
+		return nil, errReplyKey
+	}
+	return decision, err
+}
+
 // giveHome returns the answer for some of a home's identities, once it may leave the member. Its part of the home's key is bare.
-func (d *Desk) giveHome(ctx context.Context, home record.Home, identities ...record.Key) (*message.Decision, error) {
+func (d *Desk) giveHome(ctx context.Context, under func(*state.State) *sharedkey.Key, home record.Home, identities ...record.Key) (*message.Decision, error) {
 	decision := &message.Decision{Result: message.HasHome, Home: home}
 	var share *blssign.Share
-	d.View(func(s *state.State) { decision.Sharing, share = s.Key().Sharing(), s.Key().Share(d.Seed) })
+	d.View(func(s *state.State) { decision.Sharing, share = under(s).Sharing(), under(s).Share(d.Seed) })
 	if share == nil {
 		return nil, ledger.ErrNotReady
 	}

@@ -166,7 +166,7 @@ func (d *Desk) welcome(ctx context.Context, id uint64, movers []*mover) {
 	if len(housed) == 0 {
 		return
 	}
-	decision, err := d.giveHome(ctx, home, spares...)
+	decision, err := d.giveHome(ctx, (*state.State).Key, home, spares...)
 	if err != nil {
 		d.answerMovers(housed, ticket.Prepare(d.Failed(err)))
 		return

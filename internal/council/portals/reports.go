@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
 )
@@ -36,11 +38,13 @@ func (f *Feed) TakeReport(req *message.RawRequest) message.Reply {
 			return f.Failed(err)
 		}
 	}
+	var council bls.Key // An escrow is sealed to that of the registration before it.
 	for _, raw := range q.Registrations {
 		if e := new(control.Escrow); wire.Unmarshal(raw, e) == nil {
-			f.relays.KeepEscrow(portal.Key, e)
-		} else {
-			f.relays.KeepRegistration(raw)
+			f.relays.KeepEscrow(portal.Key, e, council)
+		} else if r, err := record.ParseRegistration(raw); err == nil {
+			council = r.Grant.Council
+			f.relays.KeepRegistration(r, raw)
 		}
 	}
 	return message.Answer(nil)

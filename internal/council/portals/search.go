@@ -21,12 +21,16 @@ func (f *Feed) Search(req *message.RawRequest) message.Reply {
 	if err != nil {
 		return f.Failed(err)
 	}
-	escrow, asked := f.relays.Escrow(q.Relay)
+	escrow, key, asked := f.relays.Escrow(q.Relay)
 	lead := control.Lead{Escrow: escrow}
 	var share *blssign.Share
 	var searchers []record.Key
 	f.View(func(s *state.State) {
-		searchers, share, lead.Part.Sharing = s.Searchers(q.Relay), s.Key().Share(f.Seed), s.Key().Sharing()
+		under := s.KeyNamed(key)
+		if under.Sharing() == nil { // Another member may have the escrow.
+			under = s.Key()
+		}
+		searchers, share, lead.Part.Sharing = s.Searchers(q.Relay), under.Share(f.Seed), under.Sharing()
 	})
 	if share == nil || !slices.Contains(searchers, portal.Key) || !asked {
 		return message.Later(time.Second, "this member wants no search for that relay by this portal")

@@ -119,7 +119,7 @@ func DeclareAmendment(ctx context.Context, dir string, seed record.Seed, n *reco
 	if err := checkKeys(dir, s); err != nil {
 		return err
 	}
-	if !s.Key().CanPassTo(&next) || !s.TagKey().CanPassTo(&next) {
+	if !s.CanPassKeysTo(&next) {
 		return errors.New("an amendment may have passed that keeps too few of the backup's members: use a newer copy, or see --replace, and the operating guide")
 	}
 	if earlier, err := ReadRoster(dir, DeclarationFile, n); err != nil {

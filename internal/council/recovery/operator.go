@@ -83,6 +83,9 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err := r.BeforeSigning(); err != nil {
 		return err
 	}
+	if !r.Unchecked {
+		noteLaterKeys(r.Dir, n, origin)
+	}
 	if found.amendment != nil {
 		err = r.signAmendment(ctx, origin, found.amendment)
 	} else {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -23,6 +24,7 @@ type relayInfo struct {
 	factAt    time.Time    // when that came
 
 	escrow      *control.Escrow // for a sibling, should its portal fall silent
+	escrowKey   bls.Key         // of the council's, to which it is sealed
 	escrowUntil time.Time
 
 	// Copies of its registrations, so that a client that gets a new relay needs no lookup.

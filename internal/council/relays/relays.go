@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/council/member"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -93,10 +94,10 @@ func later(a, b time.Time) time.Time {
 	return a
 }
 
-// Escrow returns what a relay's portal has left for it, if anything, and whether clients have asked about it lately.
-func (k *Known) Escrow(relay record.Key) (_ *control.Escrow, asked bool) {
+// Escrow returns what a relay's portal has left for it, if anything, the key that opens that, and whether clients have asked about it lately.
+func (k *Known) Escrow(relay record.Key) (_ *control.Escrow, key bls.Key, asked bool) {
 	info := k.relays.get(relay)
-	return info.escrow, time.Since(info.askedAt) <= timing.WatchLife
+	return info.escrow, info.escrowKey, time.Since(info.askedAt) <= timing.WatchLife
 }
 
 // Registrations returns those whose grants match. Withdrawals come first, since no relay will send them again.
@@ -163,9 +164,8 @@ func (k *Known) notifyHomes(s *state.State, relay record.Key) {
 }
 
 // KeepRegistration keeps a registration that a portal has passed on, if it is genuine and new.
-func (k *Known) KeepRegistration(raw []byte) {
-	r, err := record.ParseRegistration(raw)
-	if err != nil || bytes.Equal(raw, k.relays.get(r.Grant.Relay).registration(r.Grant.Region, k.Clock.Now())) {
+func (k *Known) KeepRegistration(r *record.Registration, raw []byte) {
+	if bytes.Equal(raw, k.relays.get(r.Grant.Relay).registration(r.Grant.Region, k.Clock.Now())) {
 		return
 	}
 	e, err := r.Verify(k.Network)
@@ -181,12 +181,12 @@ func (k *Known) KeepRegistration(raw []byte) {
 	})
 }
 
-// KeepEscrow keeps what a portal leaves for one of its own relays.
-func (k *Known) KeepEscrow(portal record.Key, e *control.Escrow) {
+// KeepEscrow keeps what a portal leaves for one of its own relays, sealed to one of the council's keys.
+func (k *Known) KeepEscrow(portal record.Key, e *control.Escrow, key bls.Key) {
 	k.View(func(s *state.State) {
 		if set := s.Seating().Settings(); s.Seating().PortalOf(e.Relay) == portal {
 			orphaned := time.Now().Add(time.Duration(set.Orphan+1) * set.Epoch)
-			k.relays.update(e.Relay, func(r *relayInfo) { r.escrow, r.escrowUntil = e, orphaned })
+			k.relays.update(e.Relay, func(r *relayInfo) { r.escrow, r.escrowKey, r.escrowUntil = e, key, orphaned })
 		}
 	})
 }

@@ -226,7 +226,7 @@ func (k *Keeper) CheckHandover() (err error) {
 			}
 		}
 		next, awaited := s.Amendment(), s.Awaited()
-		hasShares := s.Key().Share(k.Seed) != nil && s.TagKey().Share(k.Seed) != nil
+		hasShares := s.HasShares(k.Seed)
 		switch age := k.handover.follow(next); {
 		case next != nil && age > stuckAfter:
 			why := "too few of the present members deal the keys or sign. Start those that are down"
@@ -237,10 +237,21 @@ func (k *Keeper) CheckHandover() (err error) {
 				why = "it waits for " + k.handover.describe(awaited) + ". Mend that, or approve another amendment in its place"
 			}
 			err = metrics.Public(fmt.Sprintf("the amendment is stuck, and roster %d stays in force: %s", next.Version-1, why))
-		case !hasShares && len(awaited) > 0:
-			err = metrics.Public("the council's keys are being dealt, which needs every member. It waits for " + k.handover.describe(awaited) + ": start it, or remove it by an amendment")
+		case (!hasShares || s.Key().Sharing() == nil) && len(awaited) > 0:
+			err = metrics.Public("homes and grants wait for the council's keys to be dealt, which needs every member. It waits for " + k.handover.describe(awaited) + ": start it, or remove it by an amendment")
 		case !hasShares:
 			err = errors.New("this member has no share of the council's keys: if that lasts, another member cheated it, and only a change of members deals them again")
+		}
+	})
+	return err
+}
+
+// KeysWarning says if an earlier council still has the keys that are in use, and the members cannot draw new ones.
+func (k *Keeper) KeysWarning() (err error) {
+	k.View(func(s *state.State) {
+		if awaited := s.Awaited(); s.DrawsKeys() && len(awaited) > 0 && k.handover.follow(s.Amendment()) > stuckAfter {
+			err = metrics.Public("an earlier council has the keys that open relays' addresses, and drawing new ones needs every member. It waits for " +
+				k.handover.describe(awaited) + ": start it, or remove it by an amendment")
 		}
 	})
 	return err

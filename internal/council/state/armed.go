@@ -50,7 +50,8 @@ func (s *State) inDate(epoch uint32) bool {
 // spendable returns the redemption that a short move asks for, unless it can pay for none.
 func (s *State) spendable(m *message.ShortMove) (r seating.Redemption, ok bool) {
 	spare, terms, armed := s.seating.ArmedFor(m.Spare, m.From)
-	if !armed || !s.inDate(terms.Epoch) || uint32(m.Revision) < s.network.Params().MinRevision {
+	tooOld := uint32(m.Revision) < s.network.Params().MinRevision || s.MayLackKey(uint32(m.Revision), m.Reason)
+	if !armed || !s.inDate(terms.Epoch) || tooOld {
 		return r, false
 	}
 	return seating.Redemption{Identity: spare, Effort: s.effortOf(terms.Effort), From: m.From}, true

@@ -3,46 +3,17 @@ package state
 import (
 	"slices"
 
-	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
 // An epoch's beacon is the random value that places nodes in shards and homes in
-// regions. It is the hash of the council's signature on the epoch. There is only one
-// such signature, so nobody has a choice of beacons, not even by a restore or a change
-// of members. Members give out their parts only once the epoch's nodes are fixed.
+// regions. It is the hash of the council's signature on the epoch. There is only one such signature
+// under the epoch's key, so nobody has a choice of beacons. Members give out their parts only once the epoch's nodes are fixed.
 
 // maxBeaconParts bounds the beacons that one report helps to draw.
 const maxBeaconParts = 16
-
-// The council has two shared keys. Portals get blind signatures for their tags, so if there
-// were only one, a portal could get any beacon or any home's key in that way.
-const (
-	mainKey = iota
-	tagKey
-	keyCount
-)
-
-// Key returns the key of beacons and homes, for queries only.
-func (s *State) Key() *sharedkey.Key { return &s.keys[mainKey] }
-
-// TagKey returns the key of addresses' tags, for queries only.
-func (s *State) TagKey() *sharedkey.Key { return &s.keys[tagKey] }
-
-func (s *State) advanceKeys() {
-	if !s.Founded() {
-		return
-	}
-	era, upcoming := s.network.EraID(), s.amendment
-	if !s.changesMembers() {
-		upcoming = nil
-	}
-	for i := range s.keys {
-		s.keys[i].Advance(record.Sum("shared key", era[:], []byte{byte(i)}), s.network.Roster(), upcoming, s.now)
-	}
-}
 
 // A BeaconPart is a member's part of an epoch's beacon.
 type BeaconPart struct {
@@ -69,8 +40,8 @@ func (d *draw) Code(c *wire.Codec) {
 	wire.List(c, &d.Parts, record.MaxMembers)
 }
 
-func (s *State) sharingID() record.Hash {
-	return record.Sum("sharing", wire.Marshal(new(s.Key().Sharing())))
+func (s *State) sharingID(epoch uint32) record.Hash {
+	return record.Sum("sharing", wire.Marshal(new(s.KeyOf(epoch).Sharing())))
 }
 
 func (s *State) beaconStatement(epoch uint32) []byte {
@@ -79,13 +50,13 @@ func (s *State) beaconStatement(epoch uint32) []byte {
 
 func (s *State) lacksBeaconPart(d *directory, id uint16) bool {
 	from := func(p bls.Partial) bool { return p.Member == id }
-	return d != nil && !d.Drawn && (d.Draw.Sharing != s.sharingID() || !slices.ContainsFunc(d.Draw.Parts, from))
+	return d != nil && !d.Drawn && (d.Draw.Sharing != s.sharingID(d.Header.Epoch) || !slices.ContainsFunc(d.Draw.Parts, from))
 }
 
 // addBeaconPart checks a part, and draws the beacon once a threshold are valid.
 func (s *State) addBeaconPart(from uint16, p BeaconPart) {
-	d, sharing := s.directories[p.Epoch], s.Key().Sharing()
-	if sharing == nil || p.Sharing != s.sharingID() || !s.lacksBeaconPart(d, from) {
+	d, sharing := s.directories[p.Epoch], s.KeyOf(p.Epoch).Sharing()
+	if sharing == nil || p.Sharing != s.sharingID(p.Epoch) || !s.lacksBeaconPart(d, from) {
 		return
 	}
 	if d.Draw.Sharing != p.Sharing {

@@ -260,7 +260,7 @@ func TestShareForAnotherKeyIsNotHeldAgainstItsMember(t *testing.T) {
 		y.settle(nil, 1, 2, 3, 4)
 		y.together(admit(0, 8), 1, 2, 3)
 	}
-	if lost.sharingID() == x.sharingID() {
+	if lost.sharingID(0) == x.sharingID(0) {
 		t.Fatal("the two histories have one key")
 	}
 	x.apply(lost.memberReport(1, nil), lost.memberReport(2, nil), lost.memberReport(3, nil))

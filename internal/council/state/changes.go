@@ -171,7 +171,7 @@ func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus
 func (s *State) Grantable(epoch uint32) bool {
 	_, issued := s.Beacon(epoch)
 	inRange := s.Epoch() <= epoch && epoch <= s.Epoch()+s.network.Params().Ahead
-	return issued && inRange && s.Key().Sharing() != nil
+	return issued && inRange && s.KeyOf(epoch).Sharing() != nil
 }
 
 // Grants returns an epoch's grants, not yet endorsed, for those of the relays that are alive at a portal.
@@ -189,7 +189,7 @@ func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (gr
 			region, _ := s.Region(home, epoch)
 			grants = append(grants, control.Endorsed{Grant: record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term, Relay: key,
-				Commitment: s.relays[key].Commitment, Operator: r.Operator, Home: home.Name(), Council: s.Key().Sharing().Key(),
+				Commitment: s.relays[key].Commitment, Operator: r.Operator, Home: home.Name(), Council: s.KeyOf(epoch).Sharing().Key(),
 			}})
 		}
 	}

@@ -99,11 +99,10 @@ func (s *State) forgetDirectories() {
 
 // directoryDuties adds the beacon parts and header signatures that a member has yet to give.
 func (s *State) directoryDuties(report *MemberReport, seed record.Seed) {
-	share := s.Key().Share(seed)
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
-		switch d := s.directories[epoch]; {
+		switch d, share := s.directories[epoch], s.KeyOf(epoch).Share(seed); {
 		case share != nil && s.lacksBeaconPart(d, report.Member) && len(report.BeaconParts) < maxBeaconParts:
-			report.BeaconParts = append(report.BeaconParts, BeaconPart{epoch, s.sharingID(), share.Sign(s.beaconStatement(epoch)).Value})
+			report.BeaconParts = append(report.BeaconParts, BeaconPart{epoch, s.sharingID(epoch), share.Sign(s.beaconStatement(epoch)).Value})
 		case d.Drawn && !d.Issued && !voted(d.Header.Signatures, report.Member):
 			report.Headers = append(report.Headers, HeaderVote{epoch, seed.Signer().Sign(d.Header.Statement(s.network.ID()))})
 		}

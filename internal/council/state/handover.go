@@ -31,8 +31,8 @@ func (p *progress) Code(c *wire.Codec) {
 // members send it to newcomers, who may not have the state until they are seated.
 type Handover struct {
 	Next     record.Roster
-	Dealt    bool // and so all that is left is to pledge
-	Dealings [keyCount]*sharedkey.Dealing
+	Dealt    bool                             // and so all that is left is to pledge
+	Dealings [2 * keyCount]*sharedkey.Dealing // see allKeys
 	// Rules are those in force. A program that does not know them cannot pledge to it.
 	Rules seating.Rules
 }
@@ -42,11 +42,14 @@ func (*Handover) Kind() message.Kind { return message.KindHandover }
 func (h *Handover) Code(c *wire.Codec) {
 	h.Next.Code(c)
 	c.Bool(&h.Dealt)
-	for i := range h.Dealings {
+	for i := range keyCount {
 		wire.Option(c, &h.Dealings[i])
 	}
 	if h.Rules != seating.FirstRules || c.Reading() && c.More() {
 		wire.Enum(c, &h.Rules, seating.PresentRules)
+	}
+	for i := keyCount; i < len(h.Dealings) && h.Rules >= seating.Revision5Rules; i++ {
+		wire.Option(c, &h.Dealings[i])
 	}
 }
 
@@ -91,7 +94,9 @@ func (h *Handover) Pledge(era record.Hash, seed record.Seed) (*Pledge, error) {
 		switch {
 		case d == nil:
 		case !h.Dealt:
-			p.Responses[i] = d.Response(self.ID, seed)
+			if place := &p.Responses[i%keyCount]; *place == nil {
+				*place = d.Response(self.ID, seed)
+			}
 		case !d.Serves(seed):
 			return nil, errors.New("this member was dealt no share")
 		}
@@ -106,7 +111,7 @@ func (s *State) changesMembers() bool {
 
 // dealt reports whether the amendment's members have been dealt each key that has been made.
 func (s *State) dealt() bool {
-	return !slices.ContainsFunc(s.keys[:], func(k sharedkey.Key) bool { return k.Sharing() != nil && !k.SharedWith(s.amendment) })
+	return !slices.ContainsFunc(s.allKeys(), func(k *sharedkey.Key) bool { return k.Sharing() != nil && !k.SharedWith(s.amendment) })
 }
 
 // Amendment returns the roster that has been approved and is yet to pass, or nil.
@@ -124,7 +129,7 @@ func (s *State) Awaited() []record.Member {
 			return slices.Contains(s.progress.Pledged, m.ID)
 		}
 		stays := slices.Contains(s.network.Roster().Members, m)
-		return !slices.ContainsFunc(s.keys[:], func(k sharedkey.Key) bool { return k.AwaitsResponse(m.ID) || stays && k.AwaitsDealer(m.ID) })
+		return !slices.ContainsFunc(s.allKeys(), func(k *sharedkey.Key) bool { return k.AwaitsResponse(m.ID) || stays && k.AwaitsDealer(m.ID) })
 	})
 }
 
@@ -134,9 +139,9 @@ func (s *State) Handover() *Handover {
 		return nil
 	}
 	h := &Handover{Next: *s.amendment, Dealt: s.dealt(), Rules: s.seating.Rules()}
-	for i := range s.keys {
-		if s.keys[i].Sharing() != nil {
-			h.Dealings[i] = s.keys[i].Dealing()
+	for i, k := range s.allKeys() {
+		if k.Sharing() != nil {
+			h.Dealings[i] = k.Dealing()
 		}
 	}
 	return h
@@ -160,9 +165,9 @@ func (s *State) applyPledges(entries []Entry) {
 		if listed && h.Dealt && !slices.Contains(s.progress.Pledged, from.ID) {
 			s.progress.Pledged = append(s.progress.Pledged, from.ID)
 		}
-		for i, response := range e.Pledge.Responses {
-			if listed && response != nil && s.keys[i].AwaitsResponse(from.ID) {
-				s.keys[i].Add(s.network.Roster(), from.ID, *response)
+		for i, k := range s.allKeys() {
+			if response := e.Pledge.Responses[i%keyCount]; listed && response != nil && k.AwaitsResponse(from.ID) {
+				k.Add(s.network.Roster(), from.ID, *response)
 			}
 		}
 	}

@@ -52,6 +52,9 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	if v == nil || s.Expired(v) || s.MayBeSpent(v) || s.SpentForAnother(c) {
 		return Outcome{Refused: true}
 	}
+	if c.Move != nil && s.MayLackKey(c.Revision, c.Move.Reason) {
+		return Outcome{Retry: time.Second}
+	}
 	effort := s.effortOf(v.Effort)
 	if c.Claim {
 		s.seating.Claim(v.Key, c.Identity, effort)

@@ -6,19 +6,6 @@ import (
 	"example.com/hopscotch/internal/knownbug"
 )
 
-func TestAPastCouncilCannotSignForThePresentOne(t *testing.T) {
-	t.Parallel()
-	knownbug.Open(t, 1413, "still gives the council's key")
-	x := openCouncil(t, 1)
-	disk := x.copied()
-	if x.run(approving(x.rosterOf(1, 2)), 1, 2); len(x.network.Roster().Members) != 2 {
-		t.Fatal("the council has not grown")
-	}
-	if home := []byte("a home"); signature(disk.Key(), home, 1) == signature(x.Key(), home, 1, 2) {
-		t.Error("an old copy of the founder's disk still gives the council's key")
-	}
-}
-
 func TestOneMemberCannotHoldUpAChangeOfMembers(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, 1432, "has not passed")

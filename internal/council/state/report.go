@@ -107,8 +107,10 @@ func (s *State) Duties(id uint16, seed record.Seed) *MemberReport {
 	if !s.Founded() {
 		report.Salt = seed.Derive("salt", network[:])
 	}
-	for i := range s.keys {
-		report.Keys[i] = s.keys[i].Duty(id, seed)
+	for i, k := range s.allKeys() {
+		if place := &report.Keys[i%keyCount]; *place == nil {
+			*place = k.Duty(id, seed)
+		}
 	}
 	s.directoryDuties(report, seed)
 	if s.awaitsRatifying(id) {
@@ -141,9 +143,9 @@ func (s *State) applyMemberReport(report *MemberReport) bool {
 	for _, key := range report.Down {
 		s.setReachable(report.Member, key, false)
 	}
-	for i, packet := range report.Keys {
-		if packet != nil {
-			s.keys[i].Add(s.network.Roster(), report.Member, *packet)
+	for i, k := range s.allKeys() {
+		if packet := report.Keys[i%keyCount]; packet != nil {
+			k.Add(s.network.Roster(), report.Member, *packet)
 		}
 	}
 	for _, part := range report.BeaconParts {

@@ -22,7 +22,7 @@ func (s *State) Recall(published *record.Network, tables []*placement.Table, dra
 	if v := s.network.Roster().Version; v > published.Roster().Version { // The restore would be signed as a rival.
 		return false, fmt.Errorf("it has roster %d, which the network file lacks: fetch the newest network file", v)
 	}
-	if r := published.Roster(); !s.Key().CanPassTo(r) || !s.TagKey().CanPassTo(r) {
+	if !s.CanPassKeysTo(published.Roster()) {
 		return false, errors.New("too few of its members are still on the council to pass on the council's key: use a newer copy")
 	}
 	for _, next := range published.Rosters(s.network.Roster().Version + 1) {
@@ -111,9 +111,9 @@ func (s *State) BeginEra(first *record.Roster) error {
 		declared := first.Params.EpochAt(time.Unix(int64(first.Era), 0))
 		s.seating.Restored(uint32(len(eras)-1), uint64(s.reached(declared)))
 		s.forgetClocks()
+		s.endOutlivedKeys()
 	}
-	s.Key().Abandon()
-	s.TagKey().Abandon()
+	s.abandonCeremonies()
 	return nil
 }
 

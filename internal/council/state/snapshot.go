@@ -136,6 +136,7 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	}
 	if !c.Before(formatOf5) {
 		c.Bool(&s.resuming)
+		s.succession.Code(c)
 		codeMap(c, s.revoked, compareBytes, codeKey)
 		for _, id := range slices.Sorted(maps.Keys(s.members)) {
 			s.members[id].Unconfirmed.Code(c)

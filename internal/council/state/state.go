@@ -37,6 +37,7 @@ type State struct {
 	progress    progress       // of the amendment
 	nodes       map[record.Key]*node
 	keys        [keyCount]sharedkey.Key
+	succession  succession
 	directories map[uint32]*directory
 	relays      map[record.Key]*relay
 	revoked     map[record.Key]*latest // by operator

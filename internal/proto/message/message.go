@@ -67,6 +67,8 @@ const (
 	KindSearch      Kind = 63
 	KindSTUN        Kind = 80
 	KindParcel      Kind = 92
+	KindCouncilKeys Kind = 70
+	KindHomeKey     Kind = 71
 	KindTicket      Kind = 64
 	KindShortMove   Kind = 65 // only under a ticket
 

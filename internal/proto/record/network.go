@@ -258,6 +258,17 @@ func (n *Network) CertifiedWith(verify Verifier, epoch uint32, statement []byte,
 	return false
 }
 
+// NewMembersAfter returns the first roster after a version that has other members than the one before it, or nil.
+func (n *Network) NewMembersAfter(version uint32) *Roster {
+	chain := n.rosters()
+	for i, r := range chain[1:] {
+		if r.Version > version && !slices.EqualFunc(r.Members, chain[i].Members, func(a, b Member) bool { return a.ID == b.ID && a.ShareKey == b.ShareKey }) {
+			return r
+		}
+	}
+	return nil
+}
+
 func sameCouncil(a, b *Roster) bool {
 	return a.Threshold == b.Threshold &&
 		slices.EqualFunc(a.Members, b.Members, func(x, y Member) bool { return x.ID == y.ID })

@@ -3,6 +3,7 @@ package record_test
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"math/bits"
 	"slices"
 	"testing"
@@ -107,6 +108,11 @@ func TestARelaysNextContactOpensWithoutTheKeyOnlyInTheSameHome(t *testing.T) {
 	}
 	if got, err := sealIn(home, record.NewSeed()).Open(c.HomeKey(home), known.Opener()); err != nil || got.Contact() != relay.Contact {
 		t.Errorf("under another secret: got %+v, %v", got.Contact(), err)
+	}
+	relay.Contact.Addr = netip.AddrPortFrom(relay.Contact.Addr.Addr().Next(), 443)
+	relay.Registration.Grant.Commitment = relay.Contact.Commitment()
+	if _, err := sealIn(home, own).Open(noKey, known.Opener()); !errors.Is(err, record.ErrSealed) { // or an earlier council could follow it
+		t.Errorf("at another address: got %v", err)
 	}
 	elsewhere := sealIn(home+1, own)
 	known.Entry = elsewhere // as a client would have it that tried its secret there

@@ -76,10 +76,10 @@ func (k Contact) Seal(network Hash, g Grant) (*Sealed, error) {
 	return k.SealUnder(NewSeed(), network, g)
 }
 
-// SealUnder is Seal with a secret that follows from the relay's own and the home. Whoever
-// has opened one of its contacts for that home then opens the next without a pairing.
+// SealUnder is Seal with a secret that follows from the relay's own, the home and the address. Whoever has opened
+// one of its registrations for that home then opens the next without a key, but not one at another address.
 func (k Contact) SealUnder(own Seed, network Hash, g Grant) (*Sealed, error) {
-	secret := ContactSecret(own, network, g.Home)
+	secret := k.SecretFor(own, network, g.Home)
 	hidden, err := g.Council.Encrypt(g.Home.Statement(network), secret)
 	if err != nil {
 		return nil, err
@@ -89,9 +89,10 @@ func (k Contact) SealUnder(own Seed, network Hash, g Grant) (*Sealed, error) {
 	return s, nil
 }
 
-// ContactSecret returns the secret under which a relay seals its contacts for a home.
-func ContactSecret(own Seed, network Hash, home HomeName) Seed {
-	return own.Derive("contact secret", network[:], home[:])
+// SecretFor returns the secret under which a relay seals k for a home.
+func (k Contact) SecretFor(own Seed, network Hash, home HomeName) Seed {
+	address := k.Commitment()
+	return own.Derive("contact secret", network[:], home[:], address[:])
 }
 
 func (s *Sealed) open(secret Seed) (k Contact, err error) {

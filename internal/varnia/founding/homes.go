@@ -47,7 +47,8 @@ func (w *World) Wallet(n, spares int) (*clienttest.Wallet, error) {
 	home, m := w.HomeOf(n)
 	id := &clienttest.Identity{Seed: w.Seed("identity", n), Home: state.Home(w.genesis.Secret, home), CheckedIn: last}
 	id.Key = w.homeKey(id.Home)
-	relay, opener := w.Identity(m), record.ContactSecret(w.SeedOf(m), network, id.Home.Name())
+	relay := w.Identity(m)
+	opener := relay.Contact.SecretFor(w.SeedOf(m), network, id.Home.Name())
 	saved := &clienttest.Wallet{
 		Identity: id,
 		Clock:    w.clock(),
