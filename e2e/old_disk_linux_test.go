@@ -28,6 +28,7 @@ func (s *standalone) stealDisk() (opens func(*record.Entry) bool) {
 func TestAnOldDiskOfAGrownStandaloneOpensNoNewRegistration(t *testing.T) {
 	tier.Timed(t)
 	s := startStandalone(t, "HOPSCOTCH_EPOCH=4s")
+	s.reconfigure("allow 127.0.0.0/8")
 	s.browse(s.client)
 	s.stop()
 	opens := s.stealDisk()

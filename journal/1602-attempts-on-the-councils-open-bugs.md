@@ -73,6 +73,6 @@ In 1408 no rule can order the two eras. A later restore with a slow clock looks 
 
 ## 1413, 430 and 31
 
-- **1413.** A grant already names the key that its contact is sealed to, so a new key could begin at an epoch. But every client must then fetch its home's key again, and released clients would be left with relays that they cannot open. It needs a protocol revision. Address tags would change too.
+- **1413.** A grant already names the key that its contact is sealed to, so a new key could begin at an epoch. But every client must then fetch its home's key again, and released clients would be left with relays that they cannot open. It needs a protocol revision. Address tags would change too. [Entry 5520](5520-new-keys-for-new-members.md) did that.
 - **430.** A bounded table cannot remember revocations without end, so one must fill unless links expire. Clearing one member's table now [loses nothing](bugs/1831-the-council-forgets-revocations.md) that the others have, and frees most places, but it still takes an operator.
 - **31.** [Entry 531](bugs/531-members-far-apart.md) has two attempts. No third was made.

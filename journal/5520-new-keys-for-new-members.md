@@ -18,19 +18,19 @@ There are two pairs at most. If the members change again meanwhile, both are han
 
 | request | answer | when |
 |---|---|---|
-| `AskCouncilKey`, which names nobody | the newest main key | once an epoch, in calm, and only in a network whose members have ever changed |
+| `AskCouncilKeys`, which names nobody | the present main key, and the newest | once an epoch, in calm, and only in a network whose members have ever changed |
 | `AskHomeKey`: a check-in, and a main key | a `Decision` under that key; nothing goes in the ledger | when that answer, or a certified grant, names a key under which the client has none |
 
 So anyone who is online once in those 3 days has the key before it is needed, even if the council is down on the day. A registration under a key that the client lacks is never "unusable" (which pays), nor "no relay": the client fetches the key, or is refused with a hint.
 Someone who was away for weeks dials the relay that they know, and still opens its registrations, by the secret that opened the last. Only for a successor do they need the council, which they ask anyway.
 
-**That secret** followed from the volunteer's seed and the home, so it would have opened the same volunteer's next address in that home, under any key. It now also follows from the contact.
+**That secret** followed from the volunteer's seed and the home, so it would have opened the same volunteer's next address in that home, under any key. It now also follows from the address.
 
 **Clients of revision 4** take one key, at each weekly check-in. Between `From` and that, a successor's registration does not open, and they would pay. So once keys have changed, the ledger spends nothing on their moves for "unusable", and members say to update. They keep their relay if it lives, and otherwise have the lifeline.
 
 **Restores.** A whole restore keeps both pairs and `From`; a pair that was still being drawn is drawn again. One that loses blocks may bring back an outlived pair after the lost history had left it. That pair then ends at the earliest `From` that the lost history can have stated (the change's epoch + `ahead` + 1), and no grant or beacon from there on is given until a new pair is made.
-That takes every member, as does any restore from before a change of members today. Portals keep the grants that they have meanwhile.
-Each member's file `council-keys` lists every pair with its roster, and the state keeps the public side of past pairs, so that newcomers note them too. An origin's pair that is not in the file is refused, unless the file's own newest pair is outlived and the origin's is later (the file came back with an old disk).
+The backup's epoch counts instead if it is later. Drawing takes every member, as giving homes already did after such a restore; an amendment can remove one. Portals keep the grants that they have meanwhile.
+Each member's file `council-keys` lists every pair with its roster, and the state keeps the public side of past pairs, so that newcomers note them too. An origin's pair that is not in the file is refused. The one exception is for a file that came back with an old disk: its own newest pair is outlived, the origin's is later, and the origin has proved itself. A first form allowed that for `--unchecked` too, which would have let the origin's maker choose the key.
 
 ## What each party can do
 
@@ -40,6 +40,19 @@ Each member's file `council-keys` lists every pair with its roster, and the stat
 | old disk of a member that still sits | | That is the member's key: one hostile member. If its portal is still listed, that is a stolen portal too. Step 4 of the guide ends both |
 | any past member | | Still has the homes' secrets, so can look regions up, as any member can. It cannot open what it finds |
 | a hostile third | Can delay the drawing until it is removed, as it can any change of members (1432). Cannot choose or learn the key, nor stop grants | Can say a false newest key: it takes enough members to include an honest one to make a client ask |
+
+## The attack on paper
+
+A second model raised six points.
+
+| point | outcome |
+|---|---|
+| The old disk also has an old roster's signing keys | Its grants, headers and vouchers count only up to the change's epoch + `ahead` + 1, as before. Portals take grants only from the present members, and the new requests go to the newest roster. Its vouchers last 112 epochs more, and look like people's spares: the threat model now says so |
+| An escrow may not have been renewed | A search then opens nothing and gives no verdict, as when a member has restarted. A relay that returns registers again, which renews it. Private relays have none |
+| `AskHomeKey` must follow a check-in's rules | It does, by the same code. An identity that has moved gets its old home's key from either, until it is forgotten |
+| A newcomer in the last seconds | The answer is under the ledger's epoch. If a registration is under the other key, that is fetched: both are kept for the whole of `From`. The test has one who joins a second before |
+| A member gone for good after a lossy restore | An amendment passes without the new keys, and `/healthz` says that homes and grants wait for them |
+| A wave after `From` | It costs what it did. In the days before, opening a successor takes a client two pairings, since it tries the newest key first |
 
 ## Costs that are accepted
 

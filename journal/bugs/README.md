@@ -800,3 +800,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
 - [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.
+- [1413](1413-the-councils-keys-never-changed.md) The council's keys never changed, so an old disk opened every registration.

@@ -3,8 +3,8 @@ package record_test
 import (
 	"bytes"
 	"errors"
-	"net/netip"
 	"math/bits"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
