@@ -28,8 +28,8 @@ Someone who was away for weeks dials the relay that they know, and still opens i
 
 **Clients of revision 4** take one key, at each weekly check-in. Between `From` and that, a successor's registration does not open, and they would pay. So once keys have changed, the ledger spends nothing on their moves for "unusable", and members say to update. They keep their relay if it lives, and otherwise have the lifeline.
 
-**Restores.** A whole restore keeps both pairs and `From`; a pair that was still being drawn is drawn again. One that loses blocks may bring back an outlived pair after the lost history had left it. That pair then ends at the earliest `From` that the lost history can have stated (the change's epoch + `ahead` + 1), and no grant or beacon from there on is given until a new pair is made.
-The backup's epoch counts instead if it is later. Drawing takes every member, as giving homes already did after such a restore; an amendment can remove one. Portals keep the grants that they have meanwhile.
+**Restores.** A whole restore keeps both pairs and `From`; a pair that was still being drawn is drawn again. One that loses blocks may bring back an outlived pair after the lost history had left it. That pair then ends at the earliest `From` that the lost history can have stated (the change's epoch + `ahead` + 1), and no home or grant from there on is given until a new pair is made.
+The backup's epoch counts instead if it is later. Drawing takes every member, or an amendment that removes one. Beacons do not wait: in a first form they did, and `TestRestoredCouncilRecalls` failed. Portals keep the grants that they have meanwhile.
 Each member's file `council-keys` lists every pair with its roster, and the state keeps the public side of past pairs, so that newcomers note them too. An origin's pair that is not in the file is refused. The one exception is for a file that came back with an old disk: its own newest pair is outlived, the origin's is later, and the origin has proved itself. A first form allowed that for `--unchecked` too, which would have let the origin's maker choose the key.
 
 ## What each party can do
@@ -50,7 +50,7 @@ A second model raised six points.
 | The old disk also has an old roster's signing keys | Its grants, headers and vouchers count only up to the change's epoch + `ahead` + 1, as before. Portals take grants only from the present members, and the new requests go to the newest roster. Its vouchers last 112 epochs more, and look like people's spares: the threat model now says so |
 | An escrow may not have been renewed | A search then opens nothing and gives no verdict, as when a member has restarted. A relay that returns registers again, which renews it. Private relays have none |
 | `AskHomeKey` must follow a check-in's rules | It does, by the same code. An identity that has moved gets its old home's key from either, until it is forgotten |
-| A newcomer in the last seconds | The answer is under the ledger's epoch. If a registration is under the other key, that is fetched: both are kept for the whole of `From`. The test has one who joins a second before |
+| A newcomer in the last seconds | The answer is under the ledger's epoch. If a registration is under the other key, that is fetched: both are kept for the whole of `From`. The test has one who joins 3 s before |
 | A member gone for good after a lossy restore | An amendment passes without the new keys, and `/healthz` says that homes and grants wait for them |
 | A wave after `From` | It costs what it did. In the days before, opening a successor takes a client two pairings, since it tries the newest key first |
 

@@ -57,12 +57,13 @@ func TestNewKeysCostNobodyAHomeARelayOrAVoucher(t *testing.T) {
 	run(t, "online throughout", keysPlan(4), func(w *testbed.World) {
 		p := w.People[0]
 		from := dropLastMember(w)
-		time.Sleep(time.Until(from) - time.Second)
+		time.Sleep(time.Until(from) - 3*time.Second)
 		newcomer := join(w)
 		time.Sleep(2 * keysEpoch)
 		if wantKeys(w, p, 2); p.LongestWait() > time.Second || p.Paid() != 0 {
 			w.T.Error("the change held the person up, or they paid")
 		}
+		wantKeys(w, newcomer, 2)
 		expectSuccessor(w, newcomer)
 		newcomer.Close()
 		expectSuccessor(w, p)

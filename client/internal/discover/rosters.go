@@ -16,7 +16,7 @@ import (
 // Bootstrap is New for a network of which only the link is known. It asks the link's gateways
 // for the rosters, and from then on uses only the gateways that the newest roster lists.
 func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, error) {
-	c := &Client{clock: cfg.Clock}
+	c := &Client{clock: cfg.Clock, onKey: cfg.OnKey}
 	c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, fixed(link.Gateways))
 	c.gateways.notePassed(link.Passed())
 	var update message.Update

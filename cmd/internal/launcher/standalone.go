@@ -34,7 +34,7 @@ const unprotected = `A network on one server does not protect against:
     new gets in, and those who lose their relay get no other. Share them only with
     people you trust, and ask friends abroad to run relays.
   - Whoever controls this server. It sees users' addresses, the sites that they visit
-    and every relay. Its keys can read relays' addresses even after the network grows.
+    and every relay. Its keys can read relays' addresses until days after it grows.
   - Its loss. Nothing works while it is down, and only it has the users' identities.
     Back it up, and link a folder on another machine as DIR/council/log-copy.
 Web sites see this server's address, so complaints about users will come to you.

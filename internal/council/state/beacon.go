@@ -41,7 +41,7 @@ func (d *draw) Code(c *wire.Codec) {
 }
 
 func (s *State) sharingID(epoch uint32) record.Hash {
-	return record.Sum("sharing", wire.Marshal(new(s.KeyOf(epoch).Sharing())))
+	return record.Sum("sharing", wire.Marshal(new(s.beaconKey(epoch).Sharing())))
 }
 
 func (s *State) beaconStatement(epoch uint32) []byte {
@@ -55,7 +55,7 @@ func (s *State) lacksBeaconPart(d *directory, id uint16) bool {
 
 // addBeaconPart checks a part, and draws the beacon once a threshold are valid.
 func (s *State) addBeaconPart(from uint16, p BeaconPart) {
-	d, sharing := s.directories[p.Epoch], s.KeyOf(p.Epoch).Sharing()
+	d, sharing := s.directories[p.Epoch], s.beaconKey(p.Epoch).Sharing()
 	if sharing == nil || p.Sharing != s.sharingID(p.Epoch) || !s.lacksBeaconPart(d, from) {
 		return
 	}

@@ -100,7 +100,7 @@ func (s *State) forgetDirectories() {
 // directoryDuties adds the beacon parts and header signatures that a member has yet to give.
 func (s *State) directoryDuties(report *MemberReport, seed record.Seed) {
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
-		switch d, share := s.directories[epoch], s.KeyOf(epoch).Share(seed); {
+		switch d, share := s.directories[epoch], s.beaconKey(epoch).Share(seed); {
 		case share != nil && s.lacksBeaconPart(d, report.Member) && len(report.BeaconParts) < maxBeaconParts:
 			report.BeaconParts = append(report.BeaconParts, BeaconPart{epoch, s.sharingID(epoch), share.Sign(s.beaconStatement(epoch)).Value})
 		case d.Drawn && !d.Issued && !voted(d.Header.Signatures, report.Member):

@@ -54,7 +54,7 @@ type succession struct {
 	Present Tenure
 	Next    Tenure // zero until the next keys are made
 	Keys    [keyCount]sharedkey.Key
-	// Ends, unless zero, is an epoch from which the newest keys may not be used: see endOutlivedKeys.
+	// Ends, unless zero, is an epoch from which the newest keys may not seal anything: see endOutlivedKeys.
 	Ends uint32
 }
 
@@ -82,12 +82,17 @@ func (s *State) allKeys() []*sharedkey.Key {
 	return []*sharedkey.Key{&s.keys[mainKey], &s.keys[tagKey], &s.succession.Keys[mainKey], &s.succession.Keys[tagKey]}
 }
 
-// KeyOf returns the key of an epoch's beacon and homes, for queries only. It has no Sharing if it has yet to be made.
+// KeyOf returns the key of an epoch's homes, for queries only. It has no Sharing if it has yet to be made.
 func (s *State) KeyOf(epoch uint32) *sharedkey.Key {
-	switch n := &s.succession; {
-	case n.Ends != 0 && epoch >= n.Ends:
+	if ends := s.succession.Ends; ends != 0 && epoch >= ends {
 		return new(sharedkey.Key)
-	case n.made() && epoch >= n.Next.From:
+	}
+	return s.beaconKey(epoch)
+}
+
+// beaconKey is KeyOf, but never waits for a new one. A beacon that an earlier council can foresee opens no address.
+func (s *State) beaconKey(epoch uint32) *sharedkey.Key {
+	if n := &s.succession; n.made() && epoch >= n.Next.From {
 		return &n.Keys[mainKey]
 	}
 	return &s.keys[mainKey]
@@ -206,7 +211,7 @@ func (s *State) endOfKeys(made uint32) uint32 {
 }
 
 // endOutlivedKeys follows a restore that has lost blocks. Those may have replaced the newest keys, which
-// an earlier council knows. So from the first epoch for which that can be so, everything waits for new ones.
+// an earlier council knows. So from the first epoch for which that can be so, homes and grants wait for new ones.
 func (s *State) endOutlivedKeys() {
 	newest := s.succession.newest()
 	if change := s.network.NewMembersAfter(newest.Roster); change != nil && s.keys[mainKey].Sharing() != nil && s.Follows(seating.Revision5Rules) {
