@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"golang.org/x/time/rate"
 )
 
 // A checkpoint is the signed votes that decided one block. Members and portals pass them around.
@@ -97,6 +99,7 @@ type chain struct {
 
 	disputed    atomic.Pointer[types.Header] // see findDispute
 	slowFetches int                          // see maxSlowFetches
+	conflicts   rate.Sometimes               // paces the warnings of conflicting votes
 
 	mu     sync.Mutex
 	wanted *checkpoint  // the highest checkpoint not yet found in the chain
@@ -112,7 +115,7 @@ func (l *Ledger) current() *chain {
 	if c := l.chain.Load(); c != nil && c.Era == era {
 		return c
 	}
-	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain)}
+	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain), conflicts: rate.Sometimes{Interval: time.Minute}}
 	l.chain.Store(c)
 	return c
 }

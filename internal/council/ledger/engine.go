@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -205,7 +206,9 @@ func (l cometLog) With(...any) cmtlog.Logger { return l }
 
 func (l cometLog) Info(msg string, args ...any) {
 	if strings.HasPrefix(msg, "verified new evidence") {
-		l.chain.cfg.Log.Warn("a member signed two conflicting votes; the council should replace it", args...)
+		level := slog.LevelDebug // It can sign them without end.
+		l.chain.conflicts.Do(func() { level = slog.LevelWarn })
+		l.chain.cfg.Log.Log(context.Background(), level, "a member signed two conflicting votes; the council should replace it", args...)
 	}
 }
 

@@ -83,16 +83,18 @@ type standing struct {
 	Rounds int32    // one more than the last in which it prevoted a block
 	Lock   [][]byte // the prevotes on which it is locked
 	Forgot bool
+	Sound  bool // it remembers all that it has signed at the height being decided
 }
 
-func (r signed) standing(withLock bool) standing {
-	s := standing{Last: r.step, Forgot: r.Forgot}
+// standing takes the height of the member's last block. A lock is large, and matters only above that.
+func (r signed) standing(decided int64) standing {
+	s := standing{Last: r.step, Forgot: r.Forgot, Sound: !r.Forgot && r.Height > 0 && r.Patchy <= decided}
 	for _, b := range r.Votes {
 		if !b.Block.IsZero() {
 			s.Rounds = max(s.Rounds, b.Round+1)
 		}
 	}
-	if withLock && r.Lock != nil {
+	if r.Height > decided && r.Lock != nil {
 		s.Lock = r.Lock.Prevotes
 	}
 	return s
@@ -128,7 +130,7 @@ type recovery struct {
 //
 //   - It has never signed, so there was nothing to forget: see unused.
 //   - The council has got beyond every height at which it can have signed. Its lost disk was then just a crash.
-//   - The council cannot get that far without it, and every other member is answering: see rejoin.
+//   - The council cannot get that far without it, and enough members are answering: see hearsEveryQuorum and rejoin.
 func (e *engine) recall() error {
 	if !e.signer.record().Forgot {
 		return nil
@@ -148,7 +150,8 @@ func (e *engine) recall() error {
 	if r.horizon == 0 && len(heard) > 2*members/3 {
 		r.horizon = decided + 2
 	}
-	if now.Height != r.height || len(heard) < members-1 {
+	enough := hearsEveryQuorum(heard, members)
+	if now.Height != r.height || !enough {
 		r.height, r.since, r.doubted = now.Height, time.Now(), -1
 	}
 	switch {
@@ -156,12 +159,25 @@ func (e *engine) recall() error {
 	case now.Height <= decided || e.lacking() != nil && e.lacking().Height > now.Height:
 		return nil
 	case e.unused(now) && e.signer.record().Height == 0:
-	case len(heard) >= members-1 && (members <= 3 || time.Since(r.since) > statusLife+e.lag()):
+	case enough && (members <= 3 || time.Since(r.since) > statusLife+e.lag()):
 		return e.rejoin(now, heard)
 	default:
 		return nil
 	}
 	return e.signer.resume(now.Height)
+}
+
+// hearsEveryQuorum reports whether a member that has forgotten hears all the others, or so many who remember
+// that any quorum has an honest one of them. With five or six members, one may then be down.
+func hearsEveryQuorum(heard map[Key]*status, members int) bool {
+	sound := 0
+	for _, s := range heard {
+		if s.Signed.Sound && !s.Unsure {
+			sound++
+		}
+	}
+	spared, hostile := members-(2*members/3+1), (members-1)/3
+	return len(heard) >= members-1 || sound > spared+hostile
 }
 
 // rejoin takes a member that has forgotten back into a height at which it may have voted. The danger is a
@@ -176,6 +192,9 @@ func (e *engine) rejoin(now *cstypes.RoundState, heard map[Key]*status) error {
 		}
 	}
 	if r.doubted < 0 {
+		if err := e.signer.notePatchy(now.Height + 1); err != nil { // It may have seen this height decided, and prevoted at the next.
+			return err
+		}
 		r.doubted = 0
 		for _, s := range heard {
 			if s.Signed.Last.Height == now.Height {
@@ -206,6 +225,15 @@ func (e *engine) rejoin(now *cstypes.RoundState, heard map[Key]*status) error {
 		}
 	}
 	return e.signer.resumeAfter(last, locks)
+}
+
+// notePatchy makes it durable that this member is no witness to what it signed up to a height.
+func (s *signer) notePatchy(height int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.signed
+	r.Patchy = max(r.Patchy, height)
+	return s.save(r)
 }
 
 // pass signs a precommit for nothing, for a signer that has forgotten, unless it has learned of another.

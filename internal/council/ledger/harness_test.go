@@ -161,6 +161,7 @@ type council struct {
 	disk     chan struct{}         // see list
 	members  []*member
 	twice    atomic.Int64 // conflicting votes seen
+	warned   atomic.Int64 // and of which an operator was warned
 	saved    sync.Map     // entries that some member has applied
 	count    atomic.Int64
 	outside  atomic.Pointer[error] // set while those who keep checkpoints are not heard
@@ -242,7 +243,7 @@ func (c *council) start(which ...int) {
 			Host: &host.Host{Meter: &m.meter, DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 				return c.dial(ctx, m, int(addr[0]-'0'))
 			}},
-			Log: slog.New(slog.NewTextHandler(logWatcher{c}, nil)).With("member", i),
+			Log: slog.New(slog.NewTextHandler(logWatcher{c}, &slog.HandlerOptions{Level: slog.LevelDebug})).With("member", i),
 		})
 		if err != nil {
 			c.t.Fatal(err)
@@ -260,8 +261,15 @@ func (c *council) start(which ...int) {
 type logWatcher struct{ *council }
 
 func (w logWatcher) Write(line []byte) (int, error) {
+	debug := bytes.Contains(line, []byte("level=DEBUG"))
 	if bytes.Contains(line, []byte("conflicting votes")) {
 		w.twice.Add(1)
+		if !debug {
+			w.warned.Add(1)
+		}
+		return len(line), nil
+	}
+	if debug {
 		return len(line), nil
 	}
 	return w.t.Output().Write(line)

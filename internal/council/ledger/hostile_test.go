@@ -314,5 +314,8 @@ func TestManyConflictingVotesStopNobody(t *testing.T) {
 		if seen := c.twice.Load(); seen < votes {
 			t.Errorf("only %d conflicting votes were seen", seen)
 		}
+		if warned := c.warned.Load(); warned != int64(len(honest)) { // Bug 4394.
+			t.Errorf("%d members wrote %d warnings", len(honest), warned)
+		}
 	})
 }

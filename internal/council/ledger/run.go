@@ -229,9 +229,7 @@ func (e *engine) describe(s *status, asker Key) {
 	for _, snap := range s.Snapshots {
 		s.Seals = append(s.Seals, e.seal(snap))
 	}
-	// A lock is large, and matters only at a height that is not decided yet.
-	own := e.signer.record()
-	s.Signed = own.standing(own.Height > s.Height)
+	s.Signed = e.signer.record().standing(s.Height)
 	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
 	if vote := e.lastVote(asker); vote.Height > 0 { // The asker checks it.

@@ -82,6 +82,8 @@ type signed struct {
 	Whole  bool     // Votes lacks none
 	Lock   *lock
 	Forgot bool // it may have signed after that step
+	// Patchy is the last height at which it may have signed what it has forgotten, though it signs there again.
+	Patchy int64 `json:",omitempty"`
 }
 
 // A lock is a precommit for a block. It keeps what the council needs to decide that block after
@@ -118,7 +120,7 @@ func newSigner(c *chain) *signer {
 // reach returns the record as it is once a step has been signed.
 func (r signed) reach(at step) signed {
 	if at.Height > r.Height {
-		return signed{step: at, Whole: !r.Forgot, Forgot: r.Forgot}
+		return signed{step: at, Whole: !r.Forgot, Forgot: r.Forgot, Patchy: r.Patchy}
 	}
 	if r.before(at) {
 		r.step = at

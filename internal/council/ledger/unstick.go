@@ -44,7 +44,7 @@ func (e *engine) unstick() error {
 	case cstypes.RoundStepPrevote:
 		// It leaves this step only when a prevote arrives. If it had lost its own, another member has sent that
 		// back too early. Or members that have forgotten are passing this round. A nil precommit is always safe.
-		passing := countVotes(now.Votes.Precommits(now.Round)) >= witnesses(now.Validators.Size()) && time.Since(e.stepSince) > statusLife+e.lag()
+		passing := countVotes(now.Votes.Precommits(now.Round)) >= e.enoughToPass(now.Validators.Size()) && time.Since(e.stepSince) > statusLife+e.lag()
 		if e.prevotesWereIn || passing {
 			return errors.Join(e.supply(now, cmtproto.PrevoteType, e.signer.vote), e.supply(now, cmtproto.PrecommitType, e.signer.vote))
 		}
@@ -56,6 +56,20 @@ func (e *engine) unstick() error {
 		return e.supply(now, cmtproto.PrecommitType, e.signer.vote)
 	}
 	return nil
+}
+
+// enoughToPass returns how many precommits show that a round is being passed. One will do if it hears a quorum, and too few of those can prevote.
+func (e *engine) enoughToPass(members int) int {
+	heard, forgotten := e.heardInEra(), 0
+	for _, s := range heard {
+		if s.Signed.Forgot {
+			forgotten++
+		}
+	}
+	if up := len(heard) + 1; up > 2*members/3 && up-forgotten <= 2*members/3 {
+		return 1
+	}
+	return witnesses(members)
 }
 
 func countVotes(set *types.VoteSet) (n int) {
