@@ -4,6 +4,11 @@
 
 **Cause.** A first time needs the wall clocks of a majority of the whole roster, which is then all three, or portals that ran on.
 
-**Open.** The tester suggests taking two clocks that agree, if they lie within 15 minutes after the last block. But two of four is a minority, and `TestAMinorityOfWallClocksNeedThePortalsAndThePortalsNeedThem` demands that this very case waits: a liar and one slow clock could choose a time that prolongs leases. Letting a majority of operators confirm those two clocks would be safe, and is not built.
+**Not chosen.** The tester suggested taking two clocks that agree, if they lie within 15 minutes after the last block. But a liar and one slow clock could then choose a time that prolongs leases.
 
-**Test.** `TestOneWrongClockStopsNoCouncilAfterEveryServerHasRebooted`, which is marked.
+**Fix.** If a majority are heard, no portal has a time, and enough clocks agree to include a right one, the member waits 30 s for more. It then takes the *latest* of all that it hears, if that is within 15 minutes of those: a time that is ahead prolongs nothing.
+If the latest is further ahead, it waits 15 minutes, and takes those that agree once they are past every lease of the last block. A first form only waited. A test with two clocks 16 minutes slow showed that waiting alone proves nothing.
+
+**Cost.** One liar can put the time up to 15 minutes ahead at such a start, which is given back at 1%. With two bad clocks of four, which is more than a third, a lease that began during the outage can be prolonged.
+
+**Tests.** `TestOneWrongClockStopsNoCouncilAfterEveryServerHasRebooted`, which was marked, and `TestALiarAndASlowClockProlongNoLeaseFromBeforeAReboot`. `TestAMinorityOfWallClocksNeedThePortalsAndThePortalsNeedThem` is unchanged, but its case of a clock that is an hour fast now holds for only 15 minutes, of which it runs one.

@@ -779,7 +779,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4736](4736-a-home-bought-on-a-failing-disk.md) A move on a read-only disk was lost in a crash.
 - [4760](4760-a-guess-barred-the-only-relays.md) Two blocked relays, a blip of STUN or one stall barred every relay behind NAT (also 4761 and 4764).
 - [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.
-- [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
+- [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down.
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095).
 - [5092](5092-sold-tls-again.md) Behind a border that stops TLS, people paid three times for `tls`. A look that is seen to be lost is no longer sold (also 4424). The first voucher is open (also 4365).
@@ -801,3 +801,6 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
 - [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.
 - [1413](1413-the-councils-keys-never-changed.md) The council's keys never changed, so an old disk opened every registration.
+- [1420](1420-a-long-outage-waited-for-operators.md) A network that had been off for over three days waited for its operators.
+- [464](464-five-or-six-members.md) A council of five or six stopped with one member down and one disk lost.
+- [4394](4394-conflicting-votes-filled-the-log.md) A hostile member's conflicting votes filled the log.

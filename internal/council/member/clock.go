@@ -132,6 +132,9 @@ func (m *Core) TimeHealth() (err error) {
 			err = fmt.Errorf(`%w: most members' clocks are %v %s the last time that it knew, and this one says %s. If they are wrong, mend them. `+
 				`If they are right, %d of the operators must run "hopscotchd confirm-time" with the present time`,
 				ErrHeld, t.Jump().Abs().Round(time.Second), side, r.Wall.UTC().Format(TimeLayout), m.Network.Roster().Majority())
+			if left := t.Waiting(); left > 0 {
+				err = fmt.Errorf("%w. Otherwise it takes that for an outage in %v, which cannot be undone", err, left.Round(time.Second))
+			}
 		}
 	})
 	return err

@@ -9,6 +9,8 @@
 //   - a majority of the members' wall clocks, if the step is small;
 //   - a majority of the operators, if it is large. Until then the member is [Held], and gives no time.
 //
+// After a reboot it believes any outage that nothing speaks against, but a long one only after a wait.
+//
 // Majorities are of the whole roster, so a minority cannot move the time by being most of those that are up.
 package nettime
 
@@ -26,8 +28,7 @@ const (
 	// MaxStep is the furthest that wall clocks move the time, against a steady clock that has run on.
 	// It also bounds the sum of their recent steps.
 	MaxStep = 15 * time.Minute
-	// MaxAbsence is the longest outage that is believed if no steady clock has run on. The directories
-	// last as long, so until then the network can come back with no operator's help.
+	// MaxAbsence is the longest outage that is believed at once if no steady clock has run on. The directories last as long.
 	MaxAbsence = 72 * time.Hour
 	// MaxByHalf is the furthest that portals move the time if they are no majority, as one of two is. That still ends every lease.
 	MaxByHalf = 3 * time.Hour
@@ -38,6 +39,10 @@ const (
 	// so once it has given back what it has gained, it creeps towards those only enough to undo drift.
 	slew      = 100
 	driftSlew = 5000
+
+	// A longer outage looks like clocks that are wrong, and their time could never be taken back. So they must first
+	// have stood for one part in outageDoubt of it, which is time to mend them in: 9 minutes for a month, and 4 days for 60 years.
+	outageDoubt = 5000
 
 	// stall is a gap between steps in which the member cannot have been listening.
 	stall = time.Second
@@ -89,6 +94,8 @@ type Clock struct {
 	portals portals
 	// Since when the others have said that it is earlier, and the wall clocks that it is later.
 	astray, late insistence
+	// Before it has a time: since when they have shown a long outage, and too few have agreed.
+	absent, divided insistence
 }
 
 // Resume returns the Clock of a member that has run before. If its machine has not restarted, the time was now
@@ -153,6 +160,11 @@ func (c *Clock) start(in Input, council council) State {
 	if !walls.Known() {
 		walls = c.vouchedWalls(in, council)
 	}
+	if few, wait := c.fewWalls(in, council); c.divided.hasLasted(!walls.Known() && few.Known(), in.Steady, wait) {
+		walls = few
+	}
+	absent := c.absent // It lasts only while it is reached below.
+	c.absent = insistence{}
 	if !walls.Known() {
 		return Starting
 	}
@@ -172,6 +184,7 @@ func (c *Clock) start(in Input, council council) State {
 	}
 	away := date.Sub(last)
 	vouched, _ := c.portals.reached(in)
+	confirmed := council.agreed(Note.confirmedWall, in.Roster.Majority()).Known()
 	switch {
 	case away >= -slack && away <= MaxStep, away > 0 && date.Sub(vouched) <= MaxStep+shortfall(away):
 		return c.begin(in, date)
@@ -179,9 +192,15 @@ func (c *Clock) start(in Input, council council) State {
 		return c.begin(in, last) // and then follow the portals
 	case c.portals.justStarted(in) && !c.portals.allHeard(in):
 		return Starting
-	case away > 0 && c.mayBeOutage(in, date):
+	case away > 0 && away <= MaxAbsence && c.mayBeOutage(in, date):
 		return c.begin(in, date)
-	case !council.agreed(Note.confirmedWall, in.Roster.Majority()).Known():
+	case !behind && !confirmed && c.mayBeOutage(in, date):
+		if absent.hasLasted(true, in.Steady, away/outageDoubt) {
+			return c.begin(in, date)
+		}
+		c.absent, c.jump = absent, away
+		return Held
+	case !confirmed:
 		return c.hold(last, date)
 	case behind: // Nobody vouches for the lead, so nothing says how long it was away. Every lease must count as ended.
 		return c.begin(in, leasesEnd(last, in.Roster.Params))
@@ -203,10 +222,35 @@ func (c *Clock) vouchedWalls(in Input, all council) timebound.Span {
 	return timebound.Agree(samples, in.Roster.HonestAmong(), all.slack, in.Steady)
 }
 
+// fewWalls is for when neither a majority of the wall clocks nor the portals give a date. It returns that of enough clocks to include
+// a right one, and for how long that must be all that there is. They could be a liar and a slow clock, and so prolong leases. So the
+// latest of a majority counts in their place if it is near, and otherwise they must be past every lease of the last block.
+func (c *Clock) fewWalls(in Input, all council) (_ timebound.Span, wait time.Duration) {
+	few, latest := all.agreed(Note.wall, in.Roster.HonestAmong()), all.reached(Note.wall, 1)
+	if vouched, _ := c.portals.reached(in); !few.Known() || known(vouched) || !known(in.Decided) || len(all.notes) < in.Roster.Majority() {
+		return timebound.Span{}, 0
+	}
+	switch {
+	case latest.Sub(few.Latest) <= MaxStep:
+		return timebound.Exactly(latest), MaxDoubt
+	case few.Past(leasesEnd(in.Decided, in.Roster.Params)):
+		return few, MaxStep
+	}
+	return timebound.Span{}, 0
+}
+
+// Waiting returns how much longer a member that is Held takes to believe a long outage by itself, or 0 if it never will.
+func (c *Clock) Waiting() time.Duration {
+	if c.absent.since.IsZero() {
+		return 0
+	}
+	return c.jump/outageDoubt - c.steady.Sub(c.absent.since)
+}
+
 // mayBeOutage reports whether nothing speaks against the council's having been away until a date.
 func (c *Clock) mayBeOutage(in Input, date time.Time) bool {
 	away := date.Sub(in.Decided)
-	return away <= MaxAbsence && !c.refuses(in, date) && !c.portals.deny(in, date.Add(-MaxStep-shortfall(away)))
+	return known(in.Decided) && !c.refuses(in, date) && !c.portals.deny(in, date.Add(-MaxStep-shortfall(away)))
 }
 
 // refuses reports whether wall clocks that show a date may be those that it was Held by.
@@ -334,14 +378,21 @@ type insistence struct{ since time.Time }
 
 // lasted takes whether it is so now. It reports whether it has been for long enough to act on, and then begins anew.
 func (i *insistence) lasted(so bool, steady time.Time, enough time.Duration) bool {
-	if so && i.since.IsZero() {
-		i.since = steady
-	}
-	lasted := so && steady.Sub(i.since) >= enough
-	if !so || lasted {
+	lasted := i.hasLasted(so, steady, enough)
+	if lasted {
 		i.since = time.Time{}
 	}
 	return lasted
+}
+
+// hasLasted is lasted, but does not begin anew.
+func (i *insistence) hasLasted(so bool, steady time.Time, enough time.Duration) bool {
+	if !so {
+		i.since = time.Time{}
+	} else if i.since.IsZero() {
+		i.since = steady
+	}
+	return so && steady.Sub(i.since) >= enough
 }
 
 func (i *insistence) state() State {
