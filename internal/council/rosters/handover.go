@@ -246,12 +246,15 @@ func (k *Keeper) CheckHandover() (err error) {
 	return err
 }
 
-// KeysWarning says if an earlier council still has the keys that are in use, and the members cannot draw new ones.
+// KeysWarning says if an earlier council still has the keys that are in use, and the members cannot draw new ones. It also says if clients may be too old for those.
 func (k *Keeper) KeysWarning() (err error) {
 	k.View(func(s *state.State) {
 		if awaited := s.Awaited(); s.DrawsKeys() && len(awaited) > 0 && k.handover.follow(s.Amendment()) > stuckAfter {
 			err = metrics.Public("an earlier council has the keys that open relays' addresses, and drawing new ones needs every member. It waits for " +
 				k.handover.describe(awaited) + ": start it, or remove it by an amendment")
+		} else if pairs, p := s.PublicKeys(), s.Network().Params(); len(pairs) > 1 && p.MinRevision < state.FetchesKeys {
+			err = metrics.Public(fmt.Sprintf("the council has new keys from %s, which older clients do not fetch. They may go for a week without a relay, "+
+				"and are not told why: pass an amendment with --min-revision %d", p.Start(pairs[1].From).UTC().Format(time.RFC3339), state.FetchesKeys))
 		}
 	})
 	return err

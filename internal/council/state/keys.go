@@ -229,12 +229,12 @@ func (s *State) abandonCeremonies() {
 	}
 }
 
-// fetchesKeys is the first revision whose clients fetch their home's key for a registration that does not open.
-const fetchesKeys = 5
+// FetchesKeys is the first revision whose clients fetch their home's key for a registration that does not open.
+const FetchesKeys = 5
 
 // MayLackKey reports whether a client may want to move only because it is too old to fetch its home's new key.
 func (s *State) MayLackKey(revision uint32, why message.Reason) bool {
 	n := &s.succession
 	changed := len(n.Past) > 0 || n.made() && s.Epoch()+1 >= n.Next.From
-	return changed && revision < fetchesKeys && why == message.ForUnusable
+	return changed && revision < FetchesKeys && why == message.ForUnusable
 }
