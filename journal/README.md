@@ -91,6 +91,7 @@ Read these first.
 - [933](933-the-council-remembers-revocations.md) The council remembers revoked private links. What is left of 214 is a limit, as is 200. *Partly superseded by [951](951-which-limits-hold.md).*
 - [1407](1407-successors-after-a-restore.md) A restore lost all since its backup; witnesses now keep the blocks.
 - [4800](4800-whole-needs-a-proof.md) A restore is whole only with a proof, searches every log, and signs no loss unasked.
+- [5480](5480-receipts-for-a-lone-server.md) A lone server's clients keep receipts, which give them their homes back if its disk is lost.
 - [5361](5361-witnesses-trade-blocks-for-a-snapshot.md) A witness drops old blocks only for a later snapshot, so no backup is too old.
 
 ## Threshold cryptography
@@ -348,6 +349,7 @@ Read these first.
 - [2281](2281-a-second-way-to-the-same-relay.md) A client tries a second way to the same relay before it pays. *Only by agreement since [4252](bugs/4252-no-dial-without-tls.md)*.
 - [2282](2282-only-an-answer-is-progress.md) A block in one direction was noticed late, or never.
 - [3371](3371-a-bad-line-is-no-reason-to-drop-tls.md) Loss, or a proxy's early "connected", no longer brings a dial without TLS (most of bug 2442). *Superseded by [4252](bugs/4252-no-dial-without-tls.md)*.
+- [5560](5560-counting-calls-by-a-pass.md) A refused call comes again with a pass, and a relay's sessions share one supply of unanswered attempts.
 
 ## Overload and quotas
 
@@ -392,8 +394,11 @@ Read these first.
 - [5140](5140-choosing-hosts.md) The rule by which the whole country's hosts are chosen, and what its rehearsals showed.
 - [5144](5144-the-country-on-revision-5.md) The whole country on revision 5: void, with 99.95% back in 8 s and 90% on a relay in 15; what each change gained, and what stands in the way.
 - [5146](5146-a-second-reading-of-the-speed-work.md) A second reading of the speed work's tests, and of three new limits that were not limits.
+- [5440](5440-what-the-country-left-untraced.md) What the country's run left untraced: a killed portal, a fault of the checker, and a home that kept taking movers.
 - [5142](5142-a-second-reading-of-the-tests.md) A second reading of the tests that changed in revision 5: thirteen were looser.
 - [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
+- [5641](5641-a-skew-for-each-run.md) A relay that cannot trust the time has its flights dated by a random skew.
+- [5640](5640-who-misses-a-portal.md) Gateways witness a portal that the council does not hear, so silence can count when nobody does.
 - [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
 - [5280](5280-the-time-that-a-portal-could-not-watch.md) A late portal makes up only for the time that it could not watch, and finds a death in 6 to 7 s and not 32 to 41.
 - [5281](5281-trials-end-when-people-ask.md) A trial ends when its people ask about its relay, since the ledger cannot time it. Prepared homes gained nothing, and are gone.

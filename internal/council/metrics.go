@@ -15,6 +15,7 @@ func (m *server) publishMetrics() {
 	r := m.Metrics
 	r.Check("council", m.health)
 	r.Warn("log", m.logWarning)
+	r.Warn("stun", m.portals.CheckSTUNList)
 	r.Warn("keys", m.rosters.KeysWarning)
 	m.publishLedger()
 	m.publishSeating()

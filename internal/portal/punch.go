@@ -15,7 +15,9 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/portal/calls"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/pass"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/punch"
 )
@@ -80,6 +82,15 @@ func (p *portal) councilHearsSTUN(ctx context.Context) bool {
 	return hear.Load() >= int64(roster.HonestAmong())
 }
 
+// passChecker returns the function that verifies the passes which come with calls to an operator.
+func (p *portal) passChecker(operator record.Seed) func(*message.Call) (pass.Serial, error) {
+	box := operator.Signer().Box()
+	return func(call *message.Call) (pass.Serial, error) {
+		epoch, _ := p.epochs()
+		return pass.ShownIn(p.Network, box, pass.WeekOf(epoch), call)
+	}
+}
+
 func (p *portal) collectCalls(ctx context.Context) {
 	p.calls.Collect(ctx, p.Network, func(g record.Gateway) calls.Gateway {
 		return collector{gatewayhttp.NewForServer(g, p.egress.Dial), p, g.Key}
@@ -95,7 +106,7 @@ type collector struct {
 func (c collector) Collect(ctx context.Context, q *control.Collect) (*control.Calls, error) {
 	p, waiting := c.portal, new(control.Calls)
 	if p.clock.IsSet() {
-		c.SetPassed(p.clock.Span().Earliest)
+		c.SetTime(p.clock.Span().Earliest)
 	}
 	q.Gateway = c.gateway
 	reply, err := c.Ask(ctx, control.Sign(p.Network.ID(), p.signer, p.clock.Now(), q))

@@ -5,5 +5,3 @@
 **Fix.** One warning a minute. The rest are logged for debugging only.
 
 **Test.** In `TestManyConflictingVotesStopNobody` each of three members is given 200, and warns once.
-
-**Open.** A witness that saves nothing is sent the same blocks at each poll, up to 1,024 of them. No fix was built.

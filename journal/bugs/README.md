@@ -404,7 +404,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4053](4053-full-disks-at-witnesses.md) Full disks at both gateways stopped every move.
 - [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
 - [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.
-- [4350](4350-one-server-and-its-users-wallets.md) One server confirms homes that are on one disk (open).
+- [4350](4350-one-server-and-its-users-wallets.md) One server confirmed homes that were on one disk.
+- [5481](5481-a-new-witness-waited-for-a-snapshot.md) A new witness waited hours for its snapshot, and a hostile one could have old blocks sealed in every poll (4394).
+- [4373](4373-a-network-that-names-no-release.md) A stolen key and one gateway installed code wherever the council had named no release.
+- [4378](4378-four-holes-on-the-users-machine.md) A private link was dialled unasked; metrics behind a translator (4385); a library inside `--tun` (2141); two networks with one address (4402).
+- [5147](5147-a-log-copy-that-was-given-up.md) A `log-copy` that had been given up out of reach proved a restore whole.
 - [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221.
 ## The user's machine, from 259a0610 on
 
@@ -804,3 +808,12 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [1420](1420-a-long-outage-waited-for-operators.md) A network that had been off for over three days waited for its operators.
 - [464](464-five-or-six-members.md) A council of five or six stopped with one member down and one disk lost.
 - [4394](4394-conflicting-votes-filled-the-log.md) A hostile member's conflicting votes filled the log.
+- [5448](5448-the-puzzles-own-save-failed.md) A home was lost if the puzzle's own save was the first to find the disk full.
+- [5402](5402-no-effort-buys-a-rare-look.md) A censor could aim costly vouchers at a rare look; why 5092 and 4365 stay open.
+- [4602](4602-grants-dropped-for-nobody.md) A relay's grants were dropped though no council could replace it (also 4600).
+- [5440](5440-sent-to-a-failing-relay.md) People were sent to a relay that its portal doubted.
+- [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience; an older relay's word was not answered (5443).
+- [5442](5442-other-homes-deaths.md) Other homes' deaths cost a voucher (open for silent ones).
+- [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
+- [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
+- [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.

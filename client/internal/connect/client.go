@@ -28,6 +28,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/release"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -96,6 +97,7 @@ type Client struct {
 	inviting   chan struct{} // filled by the call of Invite that is being served
 	saveFailed chan struct{} // wakes keepSaving
 	relayPort  atomic.Pointer[relayPort]
+	ownAddress atomic.Pointer[ownAddress]
 	hearsSTUN  atomic.Bool                    // at the last dial of a relay behind NAT
 	savedShard atomic.Pointer[keyspace.Shard] // see noteLookup
 	lastView   atomic.Pointer[machine.View]   // for those that cannot take the lock
@@ -127,6 +129,7 @@ type Client struct {
 	unsaved          *wallet.Spare        // an invitation's, which may not be redeemed until its seed is on the disk
 	view             machine.View         // as of the machine's last step
 	puzzleStatus     Status               // of the puzzle being solved, if any
+	linkNames        release.Named        // see FetchRosters
 	linkJudged       bool                 // what is wrong with the link may be shown
 	status           Status
 }

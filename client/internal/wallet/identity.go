@@ -1,9 +1,9 @@
 package wallet
 
 import (
-	"cmp"
 	"slices"
 
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -15,7 +15,8 @@ type Identity struct {
 	Key  record.HomeKey // the first that it was given
 	// Later are the last that it has been given since, the latest first. The council has two keys at a time, and they may come in either order.
 	Later     [3]record.HomeKey
-	CheckedIn uint32 // the epoch in which the council last heard from it
+	CheckedIn uint32               // the epoch in which the council last heard from it
+	Receipt   *message.HomeReceipt // the latest, if the council has one member
 }
 
 // Keys returns all that it has to its home, the latest first.
@@ -39,7 +40,7 @@ func (id *Identity) Updated(told *Identity) *Identity {
 		return told
 	}
 	next := id.WithKey(told.Key)
-	next.CheckedIn = cmp.Or(told.CheckedIn, id.CheckedIn)
+	next.CheckedIn, next.Receipt = told.CheckedIn, told.Receipt
 	return next
 }
 

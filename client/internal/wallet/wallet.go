@@ -243,6 +243,13 @@ func (w *Wallet) Code(c *wire.Codec) {
 		}
 	}
 	if !c.Before(2) && c.More() {
+		for _, id := range []*Identity{w.Identity, w.Parked} {
+			if id != nil {
+				wire.Option(c, &id.Receipt)
+			}
+		}
+	}
+	if !c.Before(2) && c.More() {
 		w.Identity.codeLater(c)
 		w.Parked.codeLater(c)
 	}

@@ -26,6 +26,7 @@ func (f *Feed) Search(req *message.RawRequest) message.Reply {
 	var share *blssign.Share
 	var searchers []record.Key
 	f.View(func(s *state.State) {
+		lead.Portal = s.Seating().PortalOf(q.Relay)
 		under := s.KeyNamed(key)
 		if under.Sharing() == nil { // Another member may have the escrow.
 			under = s.Key()
