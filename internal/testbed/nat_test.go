@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -329,6 +331,23 @@ func TestNobodyPaysForAnOutageOfSTUNThatTheMembersCouldNeverReach(t *testing.T) 
 	plan := behindNAT
 	plan.Before = membersNeverHearSTUN
 	outlastSTUNIn(t, plan, timing.DoubtBound, func(*testbed.World) {})
+}
+
+func TestAMemberThatHasLostUDPForGoodCanBeToldSo(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, behindNAT, func(w *testbed.World) {
+		m := w.Members[0]
+		membersNeverHearSTUN(w)
+		w.Await("it says that STUN is down", 2*time.Minute, func() bool { return strings.Contains(m.Health(), "stopped answering") })
+		if err := os.WriteFile(filepath.Join(m.Dir(), "data", "no-udp"), nil, 0o600); err != nil {
+			w.T.Fatal(err)
+		}
+		m.Restart()
+		if time.Sleep(2 * time.Minute); strings.Contains(m.Health(), "stopped answering") {
+			w.T.Error("it still says", m.Health())
+		}
+	})
 }
 
 func membersNeverHearSTUN(w *testbed.World) { w.Between(w.Members, w.STUN, memnet.Fault{Drop: true}) }

@@ -19,7 +19,7 @@
 
 ## The ledger remembers
 
-With three disks of four lost, too few were left to ask. Each member now keeps "I have heard STUN" in the ledger, as one more mark in the list of silent portals that it reports, and no longer in a file. So it knows again as soon as it has caught up. No format changes. The cost is 32 bytes for each member, and one report in its life.
+With three disks of four lost, too few were left to ask. Each member now keeps "I have heard STUN" in the ledger, as one more mark in the list of silent portals that it reports, and no longer in a file. So it knows again as soon as it has caught up. No format changes. The cost is 32 bytes for each member, and one report in its life. An operator whose member loses UDP for good used to remove the file, and now creates `data/no-udp`.
 
 `TestMembersThatAllLoseTheirDisksInAnOutageOfSTUNStillKnowOfIt` fails without it. `TestALineThatLosesUDPIsNotTrappedBehindNAT` had got members that never heard STUN by removing that file, and now cuts them off from it before they first start.
 

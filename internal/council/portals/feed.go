@@ -51,7 +51,7 @@ func New(core *member.Core, relays *relays.Known, saved func(upTo int64)) *Feed 
 	f := &Feed{Core: core, relays: relays, saved: saved, revoked: recovery.NewRevocations(core.Dir)}
 	f.polled.Store(&core.Started)
 	f.enrollers.renew()
-	f.stun.Check = f.checkSTUN
+	f.openSTUN()
 	return f
 }
 

@@ -34,9 +34,19 @@ var stunMark = record.Key(record.Sum("a member that has heard STUN"))
 
 type stunWatch struct {
 	punch.Witness
-	heard atomic.Bool // ever
-	lost  atomic.Bool // this member has heard them before, and now does not
-	down  atomic.Bool // it has lost them, or never heard them and is told that others have lost them
+	forgets bool        // its operator says that the machine has lost UDP for good
+	heard   atomic.Bool // ever
+	lost    atomic.Bool // this member has heard them before, and now does not
+	down    atomic.Bool // it has lost them, or never heard them and is told that others have lost them
+}
+
+func (f *Feed) openSTUN() {
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(f.Dir, "data", name))
+		return err == nil
+	}
+	f.stun.Check, f.stun.forgets = f.checkSTUN, has("no-udp")
+	f.stun.heard.Store(has("heard-stun") && !f.stun.forgets) // Revision 4 kept it there.
 }
 
 func (f *Feed) checkSTUN(ctx context.Context) bool {
@@ -52,9 +62,6 @@ func (f *Feed) STUNIsDown() bool { return f.stun.down.Load() }
 
 // WatchSTUN keeps that up to date. A member that has never heard STUN may just be unable to, so it goes by the others.
 func (f *Feed) WatchSTUN(ctx context.Context) {
-	if _, err := os.Stat(filepath.Join(f.Dir, "data", "heard-stun")); err == nil { // Revision 4 kept it there.
-		f.stun.heard.Store(true)
-	}
 	for misses := 0; ctx.Err() == nil; host.Sleep(ctx, stunEvery) {
 		misses++
 		if f.stun.Hears(ctx) {
@@ -70,7 +77,7 @@ func (f *Feed) WatchSTUN(ctx context.Context) {
 // withSTUNMark adds the mark to what this member will report as silent, if it has ever heard STUN. The ledger remembers
 // that for it, since members that lost their disks during an outage would otherwise deny it together.
 func (f *Feed) withSTUNMark(silent, reported state.Portals) state.Portals {
-	if slices.Contains(reported, stunMark) {
+	if slices.Contains(reported, stunMark) && !f.stun.forgets {
 		f.stun.heard.Store(true)
 	}
 	if !f.stun.heard.Load() || len(silent) >= record.MaxPortals {
