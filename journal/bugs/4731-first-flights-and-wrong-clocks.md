@@ -11,8 +11,12 @@
 
 The fix of 4732 sends more flights that may be dated ahead, so we would not have made it without that of 4733. [578](578-a-search-for-the-time.md) rejected a filter on the disk, but that one would have admitted flights, and an old disk would have made it lie. This one only refuses more. For 4733 the tester also suggested trying the registration's time first, which would not help once the relay has restarted since.
 
-**Left.** Our first fix of 4732 dated datagrams so too. A model that tested it replayed one that had been sent while the relay was down, and got an answer (5036). So only a flight whose connection has been taken is dated by the far end, and **4732 is open on `udp` and behind NAT.** A client that was never told the time has always sent such datagrams, so **5036 is open** for it. Both need flights that are bound to a value which the relay draws at each start, and not to a date.
-A relay whose disk is lost or goes back forgets those IDs, as in bug 54.
+**Left at first.** Our first fix of 4732 dated datagrams so too. A model that tested it replayed one that had been sent while the relay was down, and got an answer (5036). So only a flight whose connection had been taken was dated by the far end, which left 4732 open on `udp` and behind NAT. We thought that both needed flights that are bound to a value which the relay draws at each start.
+
+**5036 is a limit, and that is no fix.** Take a client with no network time and no gateway, whose clock reads T. In one run its clock is right and its relay has just restarted, so the relay must answer, or no reboot would be survived while fronts are blocked. In the other its clock is fast, it sent the same bytes while the relay was down, and the censor delivers them at T. Client and relay see the same in both. A value for each run cannot help, since that client has nobody to learn it from. The censor gains one answer to a flight that had none, as it does by dropping any flight and sending it itself.
+
+So datagrams are now dated as other flights are, **which fixes 4732.** Its price is that the limit also covers a client whose clock has jumped ahead, which cannot tell that from a sleep. The test that no such client dates a datagram ahead now holds only for one that knows the time to a minute.
+A relay whose disk is lost or goes back forgets the IDs that it keeps for 4733.
 
 **Cost.** A file of up to 64 KB, written at most once a second while such flights come. `doctor` sends a blocked relay six flights, and one that fails at once takes it 5 s.
 
