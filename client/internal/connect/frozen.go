@@ -37,7 +37,7 @@ type usedConn struct {
 func (c *Client) guessFreezing(relay record.Key) freezeGuess {
 	last, status := c.lastUsed, c.tunnel.Status()
 	g := freezeGuess{braided: c.wallet.Frozen, allowance: last.guess.allowance}
-	if last.Conn == nil || last.relay != relay || status.State != tunnel.Late {
+	if last.Conn == nil || last.relay != relay || status.State != tunnel.Late || c.hasJustMoved(relay) {
 		return g
 	}
 	switch carried := last.Carried(); {

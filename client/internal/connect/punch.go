@@ -25,6 +25,27 @@ const holeLife = 10 * time.Second
 type relayPort struct {
 	relay record.Key
 	port  uint16
+	said  time.Time
+	moved time.Time // when one last named another port than one just before
+}
+
+// portSettles is how long a router must keep its port before a stall is put down to anything else.
+const portSettles = 30 * time.Second
+
+func (c *Client) notePort(relay record.Key, port uint16) {
+	at := &relayPort{relay: relay, port: port, said: time.Now()}
+	if last := c.relayPort.Load(); last != nil && last.relay == relay && time.Since(last.said) < portSettles {
+		if at.moved = last.moved; last.port != port {
+			at.moved = at.said
+		}
+	}
+	c.relayPort.Store(at)
+}
+
+// hasJustMoved reports whether a relay's router has lately changed its port. That stalls every connection, as a line that freezes does.
+func (c *Client) hasJustMoved(relay record.Key) bool {
+	at := c.relayPort.Load()
+	return at != nil && at.relay == relay && time.Since(at.moved) < portSettles
 }
 
 func (c *Client) locate(ctx context.Context, socket net.PacketConn, like, known netip.Addr) (punch.Mapping, error) {
@@ -125,7 +146,7 @@ func (c *Client) punching(dialer carrier.Dialer, relay wallet.Relay, guess freez
 			return r, err
 		},
 		Opened: func(port uint16) {
-			if c.relayPort.Store(&relayPort{relay.Key, port}); reached != nil {
+			if c.notePort(relay.Key, port); reached != nil {
 				reached(tunnel.ReachedNothing)
 			}
 		},
