@@ -173,6 +173,7 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	g.logs = blocklog.NewDesk(g.vault.Reader())
 	g.offers = g.mirror.TakeOffers()
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 1<<15))
+	g.forwarder.OnlyReads = true
 	g.calls = switchboard.New(cfg.Network, cfg.Seed.Signer().Key())
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {

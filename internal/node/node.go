@@ -244,6 +244,9 @@ func (n *node) lookup(q *message.Lookup) message.Reply {
 	defer n.mu.Unlock()
 	now := n.now()
 	reply := n.replica.Lookup(q, now)
+	if replica.LacksEpoch(reply) {
+		n.doubt(reply)
+	}
 	if len(reply.Body) == 0 {
 		return reply
 	}

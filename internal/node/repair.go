@@ -27,7 +27,7 @@ func (n *node) repair(ctx context.Context) {
 	for ctx.Err() == nil {
 		n.mu.Lock()
 		due, pending := n.replica.Due(n.now())
-		if n.clock.IsSet() && n.replica.Mend(n.now()) {
+		if n.clock.IsSet() && n.replica.Mend(n.now()) || n.replica.MendUntimed(n.now()) {
 			host.Wake(n.toSave)
 		}
 		n.mu.Unlock()

@@ -66,10 +66,10 @@ const (
 	doubtBurst = 3
 )
 
-// doubt has the node ask the council at once, if a newer roster or a step of the time could explain its reply to a Store.
+// doubt has the node ask the council at once, if a newer roster, a directory that it lacks or a step of the time could explain its reply.
 func (n *node) doubt(reply message.Reply) {
 	stale := reply.Status == message.Refused || reply.Status == message.WrongEpoch || reply.Reason == record.ErrEarly.Error()
-	if stale && len(n.toFollow) == 0 && n.doubts.Allow() {
+	if (stale || replica.LacksEpoch(reply)) && len(n.toFollow) == 0 && n.doubts.Allow() {
 		host.Wake(n.toFollow)
 	}
 }

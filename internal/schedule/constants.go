@@ -39,6 +39,8 @@ const (
 	// maxHidden is how long a request goes unanswered through the tunnel before it is sent directly.
 	// A brief one has briefWork more, and any other as long as its servers may take.
 	maxHidden, briefWork = 10 * time.Second, time.Second
+	// directShare is how much of a lookup's time is kept for the direct paths: a handshake, the time, and three rounds.
+	directShare = 20 * time.Second
 	// readEvery is how often a race looks at the line, and at the tunnel.
 	readEvery = time.Second
 )

@@ -17,6 +17,7 @@ type Request struct {
 	Brief       bool          // it is a small step of a lookup, so there the guards are
 	Empty       bool          // it only connects
 	Crowded     bool          // a whole wave may be making it: see [Race.grace]. No step of a lookup is, since P1's 30 s have no time to spare
+	Due         time.Time     // the deadline of the lookup that it is a step of, or zero
 }
 
 // A Race tries one path, and adds the next whenever all open attempts are late, until an answer is accepted.
@@ -38,10 +39,11 @@ type Race struct {
 // A heat is a race through the tunnel alone, or the one by all paths that may follow it.
 type heat struct {
 	hidden   bool
-	endAt    time.Time // when a hidden one is given up, unless it has been answered
-	width    int       // how many gateways it may try
-	widenAt  time.Time // when to double that
-	slowAt   time.Time // it is not doubled before this, whatever earlier requests took
+	endAt    time.Time     // when a hidden one is given up, unless it has been answered
+	sound    time.Duration // how long a step of a lookup may take through a tunnel that is well
+	width    int           // how many gateways it may try
+	widenAt  time.Time     // when to double that
+	slowAt   time.Time     // it is not doubled before this, whatever earlier requests took
 	tried    []Path
 	untried  []Path
 	rush     int       // how many of those to begin at once
@@ -74,6 +76,12 @@ func (g *Gateways) Race(q Request, v View) *Race {
 		work = min(work, briefWork)
 	}
 	r.heat = heat{hidden: true, endAt: v.Now.Add(maxHidden + work), width: Usual, widenAt: v.Now.Add(r.prompt()), untried: g.Paths(v, record.MaxGateways, true)}
+	// A lookup's steps share the tunnel's part of its time. Beyond that each has only what a sound
+	// tunnel needs, so that a lookup which waits long for its servers still shows no address.
+	if !q.Due.IsZero() {
+		r.sound = q.Most + 3*v.Line.RTT + 2*tunnelLeg + v.Line.Slack
+		r.endAt = v.Now.Add(min(maxHidden+work, max(q.Due.Sub(v.Now)-directShare, r.sound)))
+	}
 	return r
 }
 
@@ -163,6 +171,9 @@ func (r *Race) Step(v View) (begin *Attempt, wait time.Duration, refusal *Refusa
 	if r.hidden {
 		v.Line.RTT += tunnelLeg
 	}
+	if r.isLastCall(v) {
+		wanted = Usual
+	}
 	for _, a := range r.open {
 		allowed := v.Line.Slack
 		if !a.Sent.IsZero() {
@@ -178,6 +189,11 @@ func (r *Race) Step(v View) (begin *Attempt, wait time.Duration, refusal *Refusa
 		return nil, wait, nil
 	}
 	return r.begin(v.Now), 0, nil
+}
+
+// isLastCall reports whether a lookup is about to leave the tunnel. It then asks several gateways there, so that no slow one can drive it out.
+func (r *Race) isLastCall(v View) bool {
+	return r.hidden && !r.answered && !r.Due.IsZero() && r.endAt.Sub(v.Now) <= r.sound+readEvery
 }
 
 // keepsToGuards reports whether enough gateways have an urgent request, for now. One of them has only just served,

@@ -184,7 +184,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		}
 	case machine.Lookup:
 		c.start(a.ID, func(ctx context.Context) {
-			_, err := c.lookup(ctx, id, func(relays []record.Relay) { c.found(id, relays, false) })
+			_, err := c.lookup(discover.Awaited(ctx), id, func(relays []record.Relay) { c.found(id, relays, false) })
 			c.update(func() {
 				f := failure(err)
 				if c.wallet.Private && f != nil && f.Reason == string(discover.NoRelay) {

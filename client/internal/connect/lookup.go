@@ -49,7 +49,7 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 		return discover.Result{}, err
 	}
 	defer leave()
-	start := time.Now()
+	ctx, start := discover.Awaited(ctx), time.Now()
 	var r discover.Result
 	for range 2 {
 		r, err = c.findChecked(ctx, id)

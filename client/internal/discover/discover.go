@@ -6,8 +6,8 @@
 //
 // There are two layers of retries. A request goes to one gateway, and also to the next
 // if the first is late (package schedule). A query for several servers takes up to three rounds,
-// each a request for the servers that have yet to answer (rounds.go). After that it
-// fails with a [RetryError], and the caller decides whether to try again.
+// each a request for the servers that have yet to answer (rounds.go). A lookup may then try
+// every gateway at once. After that it fails with a [RetryError], and the caller decides whether to try again.
 package discover
 
 import (

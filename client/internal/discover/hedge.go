@@ -57,7 +57,7 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 	var race *schedule.Race
 	g.refresh(g.hiding())
 	g.plan(func(v schedule.View) {
-		race = g.ranking.Race(schedule.Request{Usual: t.usual, Most: t.most, Held: t.held, Urgent: t.urgent, Brief: t.brief, Empty: body == nil, Crowded: t.crowded || t.urgent}, v)
+		race = g.ranking.Race(schedule.Request{Usual: t.usual, Most: t.most, Held: t.held, Urgent: t.urgent, Brief: t.brief, Empty: body == nil, Crowded: t.crowded || t.urgent, Due: dueOf(ctx)}, v)
 	})
 	defer g.plan(func(v schedule.View) { race.End(v.Now) })
 	for again := true; again; {

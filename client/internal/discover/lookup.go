@@ -58,6 +58,24 @@ func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) 
 	return r, asks
 }
 
+// shouldSweep reports whether the usual rounds have left a lookup short of replicas that another gateway may reach.
+// If they or the gateways were busy, more requests would only add to that.
+func (c *Client) shouldSweep(ctx context.Context, l *epochLookup) bool {
+	unasked, _ := l.tally.Next()
+	short := !l.done() && l.err == nil && l.tally.Lacking() > 0 && len(unasked) >= l.tally.Lacking()
+	return short && !dueOf(ctx).IsZero() && len(c.gateways.urls(false)) > maxRounds
+}
+
+// sweep is nextRound for the one that goes through every gateway.
+func (c *Client) sweep(l *epochLookup) (*round, []int) {
+	r := &round{number: maxRounds, want: l.tally.Lacking(), timing: timing{most: MaxLate}, enough: func() bool { return l.tally.Lacking() <= 0 }}
+	asks, _ := l.tally.Next()
+	for _, i := range asks {
+		r.servers = append(r.servers, l.Shard.Replicas()[i])
+	}
+	return r, asks
+}
+
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
 
@@ -258,8 +276,34 @@ func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Ident
 	ahead := false
 	defer func() { c.ahead.Store(ahead && !l.Majority) }()
 	l.tally = lookup.New(c.network, l.Shard, request.RegionSecret, rand.Perm(len(replicas)))
+	replied := 0
+	ask := func(r *round, asks []int) error {
+		r.request, r.epoch = request, epoch
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
+			if !l.tally.Add(asks[i], reply, time.Sent, time.Received) {
+				return
+			}
+			ahead = ahead || c.clock.Now().Sub(time.At(host.Steady()).Latest) > c.network.Params().Slack()/2
+			if replied++; replied == l.Shard.Majority() {
+				far := time.Received.Sub(time.Sent)-c.Line().RTT() > lookupTimings[maxRounds-2].most
+				c.farReplicas.Store(far || r.enough == nil && r.number >= maxRounds-1)
+			}
+		})
+		// Replicas that were only late get longer in the next round. If the gateways
+		// are busy or out of reach, another round would not help.
+		if !r.delivered {
+			l.err = err
+		}
+		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
+		l.evaluate(c)
+		if early != nil && len(l.Candidates) > 0 {
+			early(l.Candidates)
+			l.evaluate(c) // That may have taken time.
+		}
+		return err
+	}
 	var began time.Time // the last round
-	for number, replied, silent := 0, 0, false; !l.done() && !silent; number++ {
+	for number, silent := 0, false; !l.done() && !silent; number++ {
 		if number >= maxRounds && !(l.persists(replied) && host.Sleep(ctx, lookup.DefaultHint-time.Since(began))) {
 			break
 		}
@@ -268,25 +312,9 @@ func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Ident
 		if len(asks) == 0 {
 			break
 		}
-		r.request, r.epoch = request, epoch
-		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
-			l.tally.Add(asks[i], reply, time.Sent, time.Received)
-			ahead = ahead || c.clock.Now().Sub(time.At(host.Steady()).Latest) > c.network.Params().Slack()/2
-			if replied++; replied == l.Shard.Majority() {
-				c.farReplicas.Store(number >= maxRounds-1 || time.Received.Sub(time.Sent)-c.Line().RTT() > lookupTimings[maxRounds-2].most)
-			}
-		})
-		// Replicas that were only late get longer in the next round. If the gateways
-		// are busy or out of reach, another round would not help.
-		if !r.delivered {
-			l.err = err
-		}
-		silent = err != nil // Each gateway has waited for as long as any will.
-		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
-		l.evaluate(c)
-		if early != nil && len(l.Candidates) > 0 {
-			early(l.Candidates)
-			l.evaluate(c) // That may have taken time.
+		silent = ask(r, asks) != nil // Each gateway has waited for as long as any will.
+		if (silent || number == maxRounds-1) && c.shouldSweep(ctx, l) {
+			ask(c.sweep(l))
 		}
 	}
 	l.awaitEpoch(ctx, c)

@@ -37,6 +37,8 @@ type round struct {
 	timing  timing
 	// mayBeSilent says that the servers' silence is not to be held against the gateway.
 	mayBeSilent bool
+	// enough, if not nil, has it sent through every gateway at once, until that returns true.
+	enough func() bool
 
 	// Its outcome.
 	bytes     int  // of the requests and their answers
@@ -86,8 +88,7 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 	}
 	replyKeys := r.seal(c.network.ID(), batch)
 
-	c.gateways.promoteNth(r.number)
-	return c.gateways.send(ctx, batch, r.timing, func(a *attempt) error {
+	accept := func(a *attempt) error {
 		r.bytes += a.bytes
 		var d message.Delivered
 		if err := a.reply.Decode(&d); err != nil {
@@ -115,5 +116,17 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 			return nil
 		}
 		return failure
+	}
+	if r.enough == nil {
+		c.gateways.promoteNth(r.number)
+		return c.gateways.send(ctx, batch, r.timing, accept)
+	}
+	c.gateways.poll(ctx, batch, r.timing.most, func(a *attempt) bool {
+		if a.err != nil || accept(a) != nil || !r.enough() {
+			return true
+		}
+		c.gateways.promote(a.route.URL)
+		return false
 	})
+	return nil
 }

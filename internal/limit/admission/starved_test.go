@@ -3,10 +3,12 @@ package admission
 import (
 	"context"
 	"fmt"
+	"math"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 )
 
@@ -35,10 +37,30 @@ func TestAStarvedServerSpendsNoTurnOnThoseWhoHaveGivenUp(t *testing.T) {
 	starve(t, 8*time.Second)
 }
 
-// A gateway waits that long for a node, in a lookup's first round.
+// A gateway withdraws a lookup once it has stopped waiting. The server has ten turns a second, and three times as many people come.
 func TestAStarvedNodeSpendsNoTurnOnLookupsThatAreOver(t *testing.T) {
-	knownbug.Open(t, 1403, "were wasted")
-	starve(t, 400*time.Millisecond)
+	const turns, patience = 1200, 400 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		g := Gate{starters: math.MaxInt} // Only the test takes turns.
+		var served, wasted, refused atomic.Int32
+		for turn := range turns {
+			for i := range 3 {
+				came := time.Now()
+				time.AfterFunc(patience, g.Submit(Priority{Owner: quota.Owner{fmt.Sprint(turn, i)}}, func() {
+					if served.Add(1); time.Since(came) > patience {
+						wasted.Add(1)
+					}
+				}, func() { refused.Add(1) }))
+			}
+			g.startNext()
+			time.Sleep(100 * time.Millisecond)
+			synctest.Wait()
+		}
+		time.Sleep(2 * patience)
+		if wasted.Load() > 0 || served.Load() != turns || refused.Load() != 2*turns {
+			t.Errorf("of %d turns %d were used and %d wasted, and %d were refused", turns, served.Load(), wasted.Load(), refused.Load())
+		}
+	})
 }
 
 func TestAJobThatNobodyAwaitsTakesNoTurn(t *testing.T) {

@@ -52,7 +52,12 @@ func (r *Replica) ready(s *store, now Now) bool {
 	if s.sweptEarly(r.network.Params(), now) {
 		return false
 	}
-	return r.missedNothing(s, now) || s.catchUp.enough && r.Tried(s.catchUp.mark) && (s.catchUp.witnessed || r.held(s, now))
+	return r.missedNothing(s, now) || r.caughtUp(s, now)
+}
+
+// caughtUp reports whether the store has read enough disks, and waited for any Hold. It does not use now.Time.
+func (r *Replica) caughtUp(s *store, now Now) bool {
+	return s.catchUp.enough && r.Tried(s.catchUp.mark) && (s.catchUp.witnessed || r.held(s, now))
 }
 
 // held reports whether the store's Hold is over. The founders of a network have none.

@@ -53,9 +53,19 @@ func (r *Replica) Mend(now Now) (changed bool) {
 	p := r.network.Params()
 	if unopened := p.EpochAt(now.Time.Add(p.Lease+2*p.Slack())) + 1; unopened < r.intact.from && unopened >= r.forgotten {
 		r.intact.from, changed = unopened, true
+		r.disk.nextMark()
 	}
+	return r.mendStores(func(s *store) bool { return r.sure(s, now) }) || changed
+}
+
+// MendUntimed is the part of Mend that needs no time: a store that has read five intact disks lacks nothing.
+func (r *Replica) MendUntimed(now Now) (changed bool) {
+	return r.mendStores(func(s *store) bool { return s.catchUp.ample && s.swept.IsZero() && r.caughtUp(s, now) })
+}
+
+func (r *Replica) mendStores(whole func(*store) bool) (changed bool) {
 	for _, s := range r.stores {
-		if !r.intact.covers(s) && r.sure(s, now) {
+		if !r.intact.covers(s) && whole(s) {
 			r.intact.stores, changed = append(r.intact.stores, s.id()), true
 		}
 	}

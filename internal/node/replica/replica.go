@@ -99,6 +99,7 @@ const retryHint = time.Second
 
 var (
 	replaced   = message.Later(retryHint, "the relay has been taken out of that region")
+	noShard    = message.Later(retryHint, "the node has no shard for that epoch")
 	wrongEpoch = message.Decline(message.WrongEpoch, "not an epoch that this node serves now")
 
 	errOtherShard    = errors.New("the record belongs to another shard")
@@ -115,10 +116,13 @@ func catchingUp(body wire.Coder) message.Reply {
 // absent declines a request about a shard that this node does not serve.
 func (r *Replica) absent(epoch uint32) message.Reply {
 	if r.find(func(s *store) bool { return s.epoch() == epoch }) == nil {
-		return message.Later(retryHint, "the node has no shard for that epoch")
+		return noShard
 	}
 	return message.Decline(message.Refused, "the region is not in this node's shards")
 }
+
+// LacksEpoch reports whether a replica's reply says that it has no shard in the epoch that was asked about.
+func LacksEpoch(reply message.Reply) bool { return reply.Reason == noShard.Reason }
 
 // Lookup answers a lookup.
 func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {

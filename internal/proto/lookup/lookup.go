@@ -80,11 +80,11 @@ func (t *Tally) Next() (replicas []int, want int) {
 }
 
 // Add takes a replica's reply, with the steady clock's readings when the request
-// was sent and this came back.
-func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) {
+// was sent and this came back. It reports whether that is the replica's first.
+func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) bool {
 	r := &t.replicas[replica]
 	if r.sample != nil {
-		return
+		return false
 	}
 	r.sample = &timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: sent, Received: received}
 	if reply.Status == message.Retry {
@@ -96,6 +96,18 @@ func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) 
 		r.counts = t.results.add(found.Records) && reply.Status == message.OK
 		r.hold = time.Duration(found.Seconds) * time.Second
 	}
+	return true
+}
+
+// Lacking returns how many more replicas must be reached for a majority, even if all that said Retry come to count.
+func (t *Tally) Lacking() int {
+	lacking := t.shard.Majority()
+	for _, r := range t.replicas {
+		if r.counts || r.hint > 0 {
+			lacking--
+		}
+	}
+	return lacking
 }
 
 // A Result is what a lookup has established so far.

@@ -31,6 +31,10 @@ const placeSize = 4 << 10
 
 // A Forwarder delivers batches. It is safe for concurrent use.
 type Forwarder struct {
+	// OnlyReads says that nodes are sent nothing but lookups, which are then withdrawn when their batch ends, as members'
+	// requests are. Otherwise they are not, since a registration must reach even the replicas that nobody waits for.
+	OnlyReads bool
+
 	network *record.Network
 	tables  directory.Tables
 	pool    *rpc.Pool
@@ -124,8 +128,8 @@ func (f *Forwarder) address(b *message.Batch) *delivery {
 		case f.waiting.Add(r.To, +1) > maxPerNode && !isMember:
 			f.waiting.Add(r.To, -1)
 			d.outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: admission.Hint()}
-		default: // A registration must reach even the replicas that nobody waits for, so a node's request is never withdrawn.
-			d.requests = append(d.requests, rpc.Request{Addr: addr, Body: b.SealedRequest(i), Withdraw: isMember})
+		default:
+			d.requests = append(d.requests, rpc.Request{Addr: addr, Body: b.SealedRequest(i), Withdraw: isMember || f.OnlyReads, Hasty: isMember})
 			d.servers = append(d.servers, server{key: r.To, index: i})
 		}
 	}

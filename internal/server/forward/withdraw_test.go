@@ -34,10 +34,15 @@ func stuckServer(conn net.Conn, heard func(kind byte)) {
 	}
 }
 
-func TestWhatNobodyAwaitsIsWithdrawnFromMembersButNotFromNodes(t *testing.T) {
+func TestWhatNobodyAwaitsIsWithdrawnUnlessItMayBeAWrite(t *testing.T) {
 	o := standin.NewOverlay(t, 1, time.Hour, time.Minute)
 	node, _ := o.Table(0).Node(standin.Seed("node", 0).Signer().Key())
-	for server, want := range map[record.Peer]int{o.Client.Council()[0]: 1, node: 0} {
+	for _, test := range []struct {
+		server    record.Peer
+		onlyReads bool
+		want      int
+	}{{o.Client.Council()[0], false, 1}, {node, false, 0}, {node, true, 1}} {
+		server, want := test.server, test.want
 		ctx, giveUp := context.WithCancel(t.Context())
 		defer giveUp()
 		withdrawals := 0
@@ -55,7 +60,9 @@ func TestWhatNobodyAwaitsIsWithdrawnFromMembersButNotFromNodes(t *testing.T) {
 		}})
 		defer pool.Close()
 		batch := &message.Batch{SealedRequests: []message.Addressed{{To: server.Key, SealedRequest: []byte{1}}}}
-		if got := forward.New(o.Network, o.Table, pool, 1).Deliver(ctx, batch).Outcomes[0]; got.Delivery != message.Late {
+		f := forward.New(o.Network, o.Table, pool, 1)
+		f.OnlyReads = test.onlyReads
+		if got := f.Deliver(ctx, batch).Outcomes[0]; got.Delivery != message.Late {
 			t.Fatalf("the delivery status is %d", got.Delivery)
 		}
 		if err := pool.Ping(t.Context(), server.Addr); err != nil || withdrawals != want { // The ping follows any withdrawal.

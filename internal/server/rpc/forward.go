@@ -14,6 +14,8 @@ type Request struct {
 	Body []byte
 	// Withdraw says that it is of no use without its reply. If that is given up, a busy server then spends nothing on it.
 	Withdraw bool
+	// Hasty says that a server that has been silent is never waited for: see [Pool.Forward].
+	Hasty bool
 }
 
 // A Result is what [Pool.Call] would return, for one of several requests.
@@ -82,7 +84,7 @@ type sent struct {
 
 func (f *forwarding) callOf(i int) call {
 	c, r := f.call, f.requests[i]
-	c.body, c.withdraw, c.patient = r.Body, r.Withdraw, f.patient && !r.Withdraw
+	c.body, c.withdraw, c.patient = r.Body, r.Withdraw, f.patient && !r.Hasty
 	return c
 }
 

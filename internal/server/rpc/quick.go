@@ -131,7 +131,7 @@ func (l *lane) take(list []quickRequest, most int, by time.Time) []quickRequest 
 // queueQuick queues a request, or sheds it.
 func (c *caller) queueQuick(ctx context.Context, lane Lane, id uint64, request []byte) {
 	r := quickRequest{Call{c, id}, request, time.Now()}
-	c.queued.add(id)
+	c.queued.add(id, nil)
 	c.quick.mu.Lock()
 	admitted, first := c.quick.places.Take(c.owner, r.Rank()), !c.hasTurn
 	if admitted {

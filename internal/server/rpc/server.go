@@ -163,8 +163,9 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 			c.shed(h.id, h.size)
 		}
 	}
-	c.queued.add(h.id)
-	c.gate.Submit(c.priority(h.id, h.size), run, refuse)
+	var leave func() // Only this goroutine reads withdrawals, so it is set before any.
+	c.queued.add(h.id, func() { leave() })
+	leave = c.gate.Submit(c.priority(h.id, h.size), run, refuse)
 	return nil
 }
 

@@ -105,7 +105,7 @@ func TestAWithdrawnQuickRequestIsNotOpenedAndItsHolderIsTold(t *testing.T) {
 			t.Errorf("the first is withdrawn: %v, and the last: %v", first.Withdrawn(), last.Withdrawn())
 		}
 		first.Refuse()
-		if last.Reply(nil); len(last.c.queued.withdrawn) > 0 {
+		if last.Reply(nil); len(last.c.queued.requests) > 0 {
 			t.Error("calls that have ended are remembered")
 		}
 	})
