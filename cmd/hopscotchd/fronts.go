@@ -63,7 +63,7 @@ in the file "reserve" in --dir stay secret, and replace the fronts that are bloc
 			}
 			n.AddFronts(signed)
 			fmt.Fprintln(os.Stderr, strings.Join(founding.DescribeFronts(n), "\n"))
-			_, err = fmt.Println(n.NewestLink().Dated(time.Now()))
+			_, err = fmt.Println(n.OperatorsLink().Dated(time.Now()))
 			return err
 		})
 	},

@@ -91,7 +91,7 @@ Neither holds a secret. For a QR code, pipe it to qrencode.`,
 		listFlag(fs, &enrollers, "enroller", "the public enroller `ADDR` of a portal of yours", anyText)
 		operatorKey := addOperatorKeyFlag(fs)
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
-			link := n.NewestLink().Dated(time.Now()).String()
+			link := n.OperatorsLink().Dated(time.Now()).String()
 			if len(enrollers) > 0 || *operatorKey != "" {
 				if err := fs.Require("operator-key"); err != nil {
 					return err

@@ -93,6 +93,8 @@ func (m *server) dispatch(ctx context.Context, from netip.AddrPort, req *message
 		return m.portals.Poll(ctx, req)
 	case message.KindGuests:
 		return m.portals.Guests(ctx, req)
+	case message.KindCountersign:
+		return m.countersign(ctx, req)
 	case message.KindParcel:
 		return m.giveParcel(req)
 	case message.KindReport:

@@ -137,7 +137,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	tasks.Go(func() { serveDNS(running) })
 	tasks.Go(func() { reserve.Run(running) })
-	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })
+	follower := &fronts.Follower{Network: cfg.Network, Members: own, Dial: cfg.Host.Dial, Reserve: reserve}
+	tasks.Go(func() { follower.Run(running) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
 	tasks.Go(func() { g.watchShards(running, cfg) })
 	store := releases.Open(cfg.Releases, cfg.Dir, cfg.Log, cfg.Metrics)

@@ -202,7 +202,7 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 		a.serveRevocations(ctx, stream)
 	case purpose == uplink.Fronts && a.private:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
-		uplink.Send(stream, &message.Update{Fronts: a.Network.Fronts()})
+		uplink.Send(stream, &message.Update{Countersigned: a.Network.Countersigned()})
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))

@@ -65,7 +65,7 @@ func (in *instance) followFronts(ctx context.Context) {
 			continue
 		}
 		var update message.Update
-		if network, _ := in.addRosters(nil); u.Call(ctx, uplink.Fronts, nil, &update) == nil && network.AddFronts(update.Fronts...) {
+		if network, _ := in.addRosters(nil); u.Call(ctx, uplink.Fronts, nil, &update) == nil && network.AddCountersigned(update.Countersigned) {
 			in.told.Notify()
 		}
 		host.Sleep(ctx, u.Pace(30*time.Second))

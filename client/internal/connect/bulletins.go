@@ -94,6 +94,7 @@ func (c *Client) learnPrivateOperator() {
 		if fetched := c.askPrivateRelay(c.presentNetwork(), c.servers.ConfirmRoster); fetched != nil {
 			_ = network.Extend(fetched.Rosters(0)...) // or else the relay is not used
 			network.AddFronts(fetched.Fronts()...)
+			network.AddCountersigned(fetched.Countersigned())
 			return
 		}
 		if c.experience.Obstacle() == schedule.NoFault || !host.Sleep(c.ctx, privateFirst) {

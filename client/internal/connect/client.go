@@ -176,6 +176,7 @@ func New(cfg Config) (*Client, error) {
 	c.experience.SetFreezes(w.Frozen)
 	if network != nil {
 		network.AddFronts(w.Fronts...)
+		network.AddCountersigned(w.Countersigned)
 		c.servers = discover.New(c.discovery(network))
 		c.servers.Recall(w.Header, w.Shard)
 	}
@@ -185,6 +186,9 @@ func New(cfg Config) (*Client, error) {
 
 func (c *Client) discovery(network *record.Network) discover.Config {
 	cfg := discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c}, Network: network, Guards: c.wallet.Gateways, Experience: c.experience}
+	if c.cfg.Link != nil {
+		cfg.Linked = c.cfg.Link.Gateways
+	}
 	if id := c.wallet.Identity; id != nil {
 		cfg.Begun = id.CheckedIn
 		for _, r := range c.wallet.Relays {

@@ -60,6 +60,7 @@ func (c *Client) saveOrFail() error {
 	c.mu.Unlock()
 	w.Rosters, w.Gateways, w.Clock = c.servers.Network().Rosters(0), c.servers.Guards(), c.clock.Save()
 	w.Fronts, w.Ways = c.servers.Network().FrontsEver(), c.experience.Worked()
+	w.Countersigned = c.servers.Network().Countersigned()
 	w.Header, w.Shard = c.servers.Directory()
 	if c.clock.Span().Past(w.GaveUntil) {
 		w.Gave = nil

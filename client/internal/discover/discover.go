@@ -65,6 +65,7 @@ type Config struct {
 	Openers    []record.Opener         // of the relays that an earlier run knew
 	Experience *gatewayhttp.Experience // may be nil
 	DNS        *gatewaydns.Channel     // may be nil, and needs Experience
+	Linked     []record.Gateway        // the fronts of the user's link
 	Begun      uint32                  // an epoch in which an earlier run heard from the council, or 0
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
@@ -97,7 +98,7 @@ type Client struct {
 func New(cfg Config) *Client {
 	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock}
 	if c.gateways == nil {
-		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, follow(c.network))
+		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, follow(c.network, cfg.Experience, cfg.Linked))
 	}
 	c.opened.Store(new(cfg.Openers))
 	c.gateways.notePassed(c.network.Params().Start(cfg.Begun))
@@ -158,7 +159,7 @@ func (c *Client) header(ctx context.Context, number uint32, t timing) (*keyspace
 	if epoch != nil && epoch.Number() == number && !epoch.Header().Void(c.network) {
 		return epoch, nil
 	}
-	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, t, func(update *message.Update) (err error) {
+	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, false, t, func(update *message.Update) (err error) {
 		if len(update.Headers) == 0 || update.Headers[0].Epoch != number {
 			return errIncomplete
 		}

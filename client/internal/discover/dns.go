@@ -31,8 +31,7 @@ func OnlyDNSIsLeft(e *gatewayhttp.Experience, n *record.Network, link *record.Li
 	} else {
 		listed = byURL(link.Gateways)
 	}
-	return slices.ContainsFunc(listed, func(l listing) bool { return l.fronts[0].Zone.Name != "" }) &&
-		!slices.ContainsFunc(listed, func(l listing) bool { return e.LostAt(l.URL).IsZero() })
+	return slices.ContainsFunc(listed, func(l listing) bool { return l.fronts[0].Zone.Name != "" }) && allLost(e, listed)
 }
 
 // byDNS returns the gateway to ask by DNS, in place of all direct paths, if there is one. There is never more, since all would share

@@ -74,53 +74,6 @@ type path struct {
 
 func (p path) isDirect() bool { return p != p.route.tunnelled }
 
-// A listing is a gateway, and the fronts by which to reach it directly.
-type listing struct {
-	record.Gateway
-	fronts []record.Gateway
-}
-
-// listedIn returns the gateways of the newest roster.
-func listedIn(n *record.Network) []listing { return group(n.Roster().Gateways, n.FrontsOf) }
-
-// follow returns a function that is listedIn, but gives the very same list until the roster or a front changes. Its calls must not overlap.
-func follow(n *record.Network) func() []listing {
-	var (
-		roster *record.Roster
-		fronts uint64
-		list   []listing
-	)
-	return func() []listing {
-		if r, f := n.Roster(), n.FrontsVersion(); r != roster || f != fronts {
-			roster, fronts, list = r, f, listedIn(n)
-		}
-		return list
-	}
-}
-
-// byURL returns the gateways that some fronts lead to.
-func byURL(fronts []record.Gateway) []listing {
-	return group(fronts, func(g record.Gateway) []record.Gateway { return []record.Gateway{g.AsFront()} })
-}
-
-// group takes entries that share a URL for those of one gateway.
-func group(entries []record.Gateway, frontsOf func(record.Gateway) []record.Gateway) (list []listing) {
-	for _, g := range entries {
-		i := slices.IndexFunc(list, func(l listing) bool { return l.URL == g.URL })
-		if i < 0 {
-			i, list = len(list), append(list, listing{Gateway: g})
-		}
-		list[i].fronts = append(list[i].fronts, frontsOf(g)...)
-	}
-	return list
-}
-
-// fixed is follow for a list that never changes.
-func fixed(fronts []record.Gateway) func() []listing {
-	list := byURL(fronts)
-	return func() []listing { return list }
-}
-
 // NewGateways returns a set that must be closed. The tunnel may be nil.
 func NewGateways(meter *line.Meter, tunnel Tunnel, gateways []record.Gateway) *Gateways {
 	return newGateways(meter, Config{Tunnel: tunnel}, fixed(gateways))

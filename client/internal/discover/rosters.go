@@ -32,7 +32,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		c.updateRosters(ctx) // a long chain takes more than one request
 	}
 	if err == nil && inParts { // The fronts come once no roster is lacking.
-		err = c.askUpdate(ctx, c.gateways, ask, timing{}, func(last *message.Update) error {
+		err = c.askUpdate(ctx, c.gateways, ask, true, timing{}, func(last *message.Update) error {
 			if len(last.Rosters) > 0 {
 				return errIncomplete
 			}
@@ -43,10 +43,10 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		c.Close()
 		return nil, err
 	}
-	c.network.AddFronts(update.Fronts...)
+	update.AddFrontsTo(c.network, true)
 	c.gateways.mu.Lock()
 	defer c.gateways.mu.Unlock()
-	c.gateways.list = follow(c.network)
+	c.gateways.list = follow(c.network, cfg.Experience, link.Gateways)
 	return c, nil
 }
 
@@ -82,7 +82,8 @@ func (a *attempt) gather(ctx context.Context, ask message.AskUpdate) error {
 
 // askUpdate asks one of g's gateways for new rosters, and for any headers that ask names.
 // It tries other gateways until accept takes an answer, which has fronts only if some were new.
-func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, t timing, accept func(*message.Update) error) error {
+// Only someone who follows a link has a use for proposals.
+func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, forLink bool, t timing, accept func(*message.Update) error) error {
 	request := message.AskHeaders(c.network, ask.Epoch, ask.Epochs)
 	request.Fronts = ask.Fronts || g.hiding() // Then nobody waits, and a portal cannot withhold them for long.
 	return g.sendForUpdate(ctx, *request, g.mayFreeze() && !g.hiding(), t, func(a *attempt) error {
@@ -93,18 +94,18 @@ func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpda
 		if err := c.network.Extend(update.Rosters...); err != nil {
 			return err
 		}
-		if !c.network.AddFronts(update.Fronts...) {
-			update.Fronts = nil
+		if !update.AddFrontsTo(c.network, forLink) {
+			update.Fronts, update.Countersigned = nil, nil
 		}
 		return accept(&update)
 	})
 }
 
 // fetchRosters asks g's gateways for new rosters or fronts, until one has any. It reports whether one had.
-func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
+func (c *Client) fetchRosters(ctx context.Context, g *Gateways, forLink bool) bool {
 	have := c.network.Roster()
-	err := c.askUpdate(ctx, g, message.AskUpdate{Fronts: true}, timing{}, func(update *message.Update) error {
-		if c.network.Roster() == have && update.Fronts == nil {
+	err := c.askUpdate(ctx, g, message.AskUpdate{Fronts: true}, forLink, timing{}, func(update *message.Update) error {
+		if c.network.Roster() == have && update.Fronts == nil && update.Countersigned == nil {
 			return errIncomplete
 		}
 		return nil
@@ -115,7 +116,7 @@ func (c *Client) fetchRosters(ctx context.Context, g *Gateways) bool {
 // updateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
 func (c *Client) updateRosters(ctx context.Context) {
 	for c.rosterIsStale() || c.gateways.report.Load().roster > c.network.Roster().Version {
-		if !c.fetchRosters(ctx, c.gateways) {
+		if !c.fetchRosters(ctx, c.gateways, false) {
 			return
 		}
 	}
@@ -167,7 +168,7 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func())
 		_, unlisted := c.CheckLink(link)
 		confirmed := len(unlisted) > 0 && c.ConfirmRoster(ctx)
 		if _, unlisted = c.CheckLink(link); confirmed && len(unlisted) > 0 {
-			c.fetchRosters(ctx, c.gateways) // The council does not know of fronts.
+			c.fetchRosters(ctx, c.gateways, true) // The council's replies say nothing of fronts.
 		}
 		if _, unlisted = c.CheckLink(link); confirmed || len(unlisted) == 0 {
 			report()
@@ -180,7 +181,7 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func())
 			report()
 		}
 		g := c.gateways.beside(unlisted)
-		grew := c.fetchRosters(ctx, g)
+		grew := c.fetchRosters(ctx, g, true)
 		g.Close()
 		if grew {
 			report()

@@ -44,6 +44,8 @@ type Wallet struct {
 	Gateways []string // URLs of the few that it sticks to, the preferred one first
 	Fronts   []record.Fronts
 	Ways     []record.Hash // to gateways, that have worked
+	// Countersigned has the fronts that the council has agreed on.
+	Countersigned *record.Countersigned
 	// These are of the epoch's directory, as last fetched. They are verified again before they are used.
 	Header *keyspace.Header
 	Shard  *keyspace.Proof
@@ -249,6 +251,9 @@ func (w *Wallet) Code(c *wire.Codec) {
 		for i := range w.Relays { // The Friend's would outlast the key that they came by.
 			w.Relays[i].Opener.Code(c)
 		}
+	}
+	if !c.Before(2) && c.More() {
+		wire.Option(c, &w.Countersigned)
 	}
 }
 

@@ -59,7 +59,7 @@ func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 		t.Errorf("the tickets do not read back: %v", err)
 	}
 	old := new(wallet.Wallet)
-	const since = 1 + 4 + 1 + 8 + 32 // bytes: an empty list, HashMicros, Thinned, and one relay's RTT and Opener
+	const since = 1 + 4 + 1 + 8 + 32 + 1 // bytes: an empty list, HashMicros, Thinned, one relay's RTT and Opener, and no Countersigned
 	if err := wire.Unmarshal(before[:len(before)-since], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
 		t.Errorf("one that ends before their list does not open whole: %v", err)
 	}

@@ -62,7 +62,7 @@ if none of a party's portals answers, or if they have different operator's keys.
 			}
 			n, err := networkOf(ctx, inv, h)
 			if err == nil && inv.Link == nil {
-				n, err = founding.FetchAsClient(ctx, n.NewestLink(), h.Dial)
+				n, err = founding.FetchAsClient(ctx, n.OperatorsLink(), h.Dial)
 			}
 			if err != nil {
 				return err
@@ -70,7 +70,7 @@ if none of a party's portals answers, or if they have different operator's keys.
 			if err := checkFronts(inv, n); err != nil {
 				return err
 			}
-			fmt.Printf("For users:\n\n    hopscotch connect %v\n\n", n.NewestLink().Dated(time.Now()))
+			fmt.Printf("For users:\n\n    hopscotch connect %v\n\n", n.OperatorsLink().Dated(time.Now()))
 			for _, s := range inv.Servers {
 				if portals := inv.Portals(s.Party); len(portals) > 0 && portals[0] == s {
 					link, unknown := volunteersLink(ctx, h, n, portals)

@@ -21,6 +21,7 @@ type Entry struct {
 	Arming       *message.Arming
 	Bundle       []message.ShortMove
 	Revoked      *RevokedReport
+	Fronts       *record.Fronts
 }
 
 // MaxBundle is the most moves in one entry.
@@ -34,6 +35,7 @@ const (
 	holdsBundle
 	holdsLaterReport
 	holdsRevoked
+	holdsFronts
 )
 
 func (e *Entry) holds() uint8 {
@@ -48,6 +50,8 @@ func (e *Entry) holds() uint8 {
 		return holdsBundle
 	case e.Revoked != nil:
 		return holdsRevoked
+	case e.Fronts != nil:
+		return holdsFronts
 	}
 	return holdsOther
 }
@@ -58,7 +62,7 @@ func (e *Entry) isNew() bool { return e.holds() > holdsReport }
 func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
 	holds := e.holds()
-	wire.Enum(c, &holds, holdsRevoked)
+	wire.Enum(c, &holds, holdsFronts)
 	switch holds {
 	case holdsReport:
 		codeField(c, &e.MemberReport)
@@ -74,6 +78,9 @@ func (e *Entry) Code(c *wire.Codec) {
 		return
 	case holdsRevoked:
 		codeField(c, &e.Revoked)
+		return
+	case holdsFronts:
+		codeField(c, &e.Fronts)
 		return
 	case holdsBundle:
 		wire.List(c, &e.Bundle, MaxBundle)
@@ -138,6 +145,8 @@ func Verify(n *record.Network, raw []byte) error {
 		return nil
 	case e.Revoked != nil:
 		return e.Revoked.verify(n)
+	case e.Fronts != nil:
+		return verifyFronts(n, e.Fronts)
 	case e.PassRequest != nil:
 		return e.PassRequest.Verify(n.ID())
 	case e.Pledge != nil: // whether its signer is in the amendment depends on the state, so Apply checks that

@@ -140,6 +140,7 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 		for _, id := range slices.Sorted(maps.Keys(s.members)) {
 			s.members[id].Unconfirmed.Code(c)
 		}
+		s.fronts.Code(c)
 	}
 	if c.More() {
 		s.skipConsents(c)

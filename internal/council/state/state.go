@@ -41,6 +41,7 @@ type State struct {
 	relays      map[record.Key]*relay
 	revoked     map[record.Key]*latest // by operator
 	seating     *seating.State
+	fronts      agreedFronts
 	// bundled sums up what all bundles have done. It is kept because they are applied after their own block's digest.
 	bundled record.Hash
 
@@ -77,6 +78,7 @@ func New(first record.Roster) (*State, error) {
 		network: network, now: time.UnixMilli(0),
 		members: map[uint16]*member{}, nodes: map[record.Key]*node{}, revoked: map[record.Key]*latest{},
 		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: tally{}, widePrefixes: tally{},
+		fronts:  agreedFronts{lists: map[record.Hash]*frontsList{}},
 		seating: seating.NewUnder(foundingRules(&first), Settings(first.Params), seatingGenesis),
 	}, nil
 }
@@ -164,6 +166,8 @@ func (s *State) Begin(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		case e.MemberReport != nil, e.Pledge != nil, effects.Outcomes[i].Refused:
 		case e.Revoked != nil:
 			effects.Outcomes[i] = s.applyRevoked(e.Revoked)
+		case e.Fronts != nil:
+			effects.Outcomes[i] = s.applyFronts(e.Fronts)
 		case e.PassRequest != nil:
 			effects.Outcomes[i] = s.applyPassRequest(e.PassRequest)
 		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):

@@ -56,6 +56,7 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 				w.tellOfAWave(block, i)
 				block = append(block, w.armAndMove()...)
 				block = append(block, Entry{Revoked: &RevokedReport{Member: uint16(1 + i%4), Operator: keyOf("operator", 0), Revoked: []record.Hash{{byte(i / 3)}}}})
+				block = append(block, Entry{Fronts: &record.Fronts{Of: record.Hash{byte(i / 50)}, Serial: uint64(i % 40), Now: w.network.Roster().Gateways}})
 			}
 			effects, digest := w.Apply(hash, encoded(block))
 			if twin.seating.Rules() == seating.FirstRules {
@@ -186,7 +187,8 @@ func (c coverage) add(e Entry) {
 
 // inert are the fields that a founded state ignores, or only stores.
 var inert = []string{"MemberReport.Salt", "HomeRequest.ReplyKey", "HomeRequest.Signature", "Event.Attachment", "Event.Commitment", "Event.ContactBackup",
-	"Request.Week", "Request.Holder", "Request.Signature", "Arming.Signature", "ShortMove.Signature", "RevokedReport.Signature"}
+	"Request.Week", "Request.Holder", "Request.Signature", "Arming.Signature", "ShortMove.Signature", "RevokedReport.Signature",
+	"Fronts.Former", "Fronts.Signature"}
 
 func (c coverage) fields(of any) {
 	v := reflect.ValueOf(of)

@@ -33,11 +33,28 @@ func (n *news) Code(c *wire.Codec) {
 	n.fronts.Code(c)
 }
 
-type allFronts []record.Fronts
+// allFronts are those that a network has.
+type allFronts struct {
+	signed        []record.Fronts
+	countersigned *record.Countersigned
+}
 
-func (a *allFronts) Code(c *wire.Codec) { wire.List(c, (*[]record.Fronts)(a), record.MaxGateways) }
+func frontsOf(n *record.Network) allFronts { return allFronts{n.Fronts(), n.Countersigned()} }
 
-func (a allFronts) hash() record.Hash { return record.Sum("all fronts", wire.Marshal(&a)) }
+func (a *allFronts) Code(c *wire.Codec) {
+	wire.List(c, &a.signed, record.MaxGateways)
+	record.CodeLast(c, &a.countersigned)
+}
+
+// hash leaves out the votes, which differ between portals.
+func (a allFronts) hash() record.Hash {
+	agreed := a.countersigned.Hash()
+	return record.Sum("all fronts", wire.Marshal(&allFronts{signed: a.signed}), agreed[:])
+}
+
+func (a allFronts) same(b allFronts) bool {
+	return a.countersigned == b.countersigned && slices.EqualFunc(a.signed, b.signed, func(x, y record.Fronts) bool { return x.Signature == y.Signature })
+}
 
 // A Board has a portal's bulletins. Each is encoded once, however many read it. It is safe for concurrent use.
 type Board struct {
@@ -53,8 +70,8 @@ type Board struct {
 func (b *Board) Read(name string) []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	roster, fronts := b.Network.Roster(), allFronts(b.Network.Fronts())
-	if roster != b.roster || !slices.EqualFunc(fronts, b.fronts, func(x, y record.Fronts) bool { return x.Signature == y.Signature }) {
+	roster, fronts := b.Network.Roster(), frontsOf(b.Network)
+	if roster != b.roster || !fronts.same(b.fronts) {
 		b.roster, b.fronts = roster, fronts
 		b.bulletins = map[string][]byte{newsName: wire.Marshal(&news{roster.Version, fronts.hash()}), frontsName: wire.Marshal(&b.fronts)}
 		for _, r := range b.Network.Rosters(0) {
@@ -98,7 +115,7 @@ func (r *Reader) CatchUp(n *record.Network, from Source) (changed bool, err erro
 		}
 		changed = true
 	}
-	if told.fronts == r.fronts && !changed || told.fronts == allFronts(n.Fronts()).hash() {
+	if told.fronts == r.fronts && !changed || told.fronts == frontsOf(n).hash() {
 		return changed, nil
 	}
 	var fronts allFronts
@@ -106,7 +123,12 @@ func (r *Reader) CatchUp(n *record.Network, from Source) (changed bool, err erro
 		return changed, err
 	}
 	r.fronts = told.fronts
-	return n.AddFronts(fronts...) || changed, nil
+	changed = n.AddCountersigned(fronts.countersigned) || changed
+	// A gateway cannot fit a portal's proposals to one client, so they take the place of any that it gave.
+	if fronts.countersigned != nil && fronts.countersigned.Hash() == n.Countersigned().Hash() {
+		changed = n.DropProposals(record.Key{}) || changed
+	}
+	return n.AddFronts(fronts.signed...) || changed, nil
 }
 
 // Fetch returns the network that has an ID, from a portal.

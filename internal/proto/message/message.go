@@ -69,6 +69,7 @@ const (
 	KindParcel      Kind = 92
 	KindTicket      Kind = 64
 	KindShortMove   Kind = 65 // only under a ticket
+	KindCountersign Kind = 66
 
 	// Between members.
 	KindDeclaration Kind = 48

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"slices"
+
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -58,15 +60,26 @@ func (a *AskUpdate) Code(c *wire.Codec) {
 
 // An Update holds rosters, headers and fronts, which the receiver must verify.
 type Update struct {
-	Rosters []record.Roster
-	Headers []keyspace.Header
-	Fronts  []record.Fronts
+	Rosters       []record.Roster
+	Headers       []keyspace.Header
+	Fronts        []record.Fronts
+	Countersigned *record.Countersigned
 }
 
 func (update *Update) Code(c *wire.Codec) {
 	wire.List(c, &update.Rosters, MaxUpdateRosters)
 	wire.List(c, &update.Headers, MaxUpdateHeaders)
 	wire.List(c, &update.Fronts, record.MaxGateways)
+	record.CodeLast(c, &update.Countersigned)
+}
+
+// AddFrontsTo gives a network the update's fronts, and reports whether any were news. Proposals are left out unless they are wanted.
+func (update *Update) AddFrontsTo(n *record.Network, proposals bool) bool {
+	countersigned, fronts := n.AddCountersigned(update.Countersigned), update.Fronts
+	if !proposals {
+		fronts = slices.DeleteFunc(slices.Clone(fronts), n.Proposed)
+	}
+	return n.AddFronts(fronts...) || countersigned
 }
 
 // UpdatePartSize is the size of every UpdatePart but the last.

@@ -18,8 +18,8 @@ const (
 	maxRetired = 8
 )
 
-// Fronts are the ways to a gateway, as it has signed them itself. Clients use them in
-// place of the one in the roster. They are void once the council changes the gateway's entry.
+// Fronts are the ways to a gateway, as it has signed them itself. Once they are [Countersigned], clients
+// use them in place of the one in the roster. They are void once the council changes the gateway's entry.
 type Fronts struct {
 	Of     Hash      `json:"of"`     // the gateway's entry
 	Serial uint64    `json:"serial"` // the greatest counts
@@ -59,6 +59,7 @@ func (n *Network) SignFronts(signer Signer, fronts []Gateway, now time.Time) (Fr
 	}
 	// The time orders them even if the last have been lost.
 	last := n.signedBy(g)
+	last.Serial = max(last.Serial, n.Countersigned().Of(g.Hash()).Serial)
 	f := Fronts{Of: g.Hash(), Serial: max(last.Serial+1, uint64(max(now.UnixMilli(), 0))), Now: fronts, Former: slices.Clone(last.Former)}
 	for _, front := range last.Now {
 		if !slices.Contains(fronts, front) {
@@ -155,17 +156,19 @@ func (n *Network) FrontsEver() []Fronts {
 	return all
 }
 
-// FrontsOf returns the fronts by which clients reach a listed gateway. It must not be modified.
+// FrontsOf returns a listed gateway's newest fronts, though they may be only a proposal. It must not be modified.
 func (n *Network) FrontsOf(g Gateway) []Gateway {
-	if f := n.signedBy(g); f.Now != nil {
+	if f := n.signedBy(g); f.Now != nil && f.Serial > n.Countersigned().Of(f.Of).Serial {
 		return f.Now
 	}
-	return []Gateway{g.AsFront()}
+	return n.AgreedFrontsOf(g)
 }
 
 // Listed reports whether a front is one of the network's now.
 func (n *Network) Listed(front Gateway) bool {
-	return slices.ContainsFunc(n.Roster().Gateways, func(g Gateway) bool { return slices.Contains(n.FrontsOf(g), front.AsFront()) })
+	return slices.ContainsFunc(n.Roster().Gateways, func(g Gateway) bool {
+		return slices.Contains(n.FrontsOf(g), front.AsFront()) || n.Countersigned() != nil && slices.Contains(n.AgreedFrontsOf(g), front.AsFront())
+	})
 }
 
 // Retired reports whether a front is known only as one of a gateway that the council has removed or amended.
@@ -174,7 +177,7 @@ func (n *Network) Retired(front Gateway) bool {
 	front = front.AsFront()
 	had := func(g Gateway) bool {
 		signed := n.signedBy(g)
-		return g.AsFront() == front || slices.Contains(signed.Now, front) || slices.Contains(signed.Former, front.Hash())
+		return g.AsFront() == front || slices.Contains(n.FrontsOf(g), front) || slices.Contains(signed.Now, front) || slices.Contains(signed.Former, front.Hash())
 	}
 	lists := func(r *Roster) bool { return slices.ContainsFunc(r.Gateways, had) }
 	return !lists(n.Roster()) && slices.ContainsFunc(n.rosters(), lists)

@@ -74,6 +74,7 @@ func TestOnlyThePresentFrontsAreListed(t *testing.T) {
 func TestLinksAndNetworkFilesCarryTheFronts(t *testing.T) {
 	n := withKeyedGateway(t, "https://gateway.example/")
 	replaceFronts(t, n, frontNamed("a"), frontNamed("b"))
+	recordtest.Council{Network: n}.Countersign()
 	saved, err := record.ParseNetwork(n.File())
 	if err != nil {
 		t.Fatal(err)

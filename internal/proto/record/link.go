@@ -41,15 +41,15 @@ const (
 // Link returns a link to the network.
 func (n *Network) Link() Link {
 	gateways := n.Roster().Gateways
-	return n.linkTo(gateways[:min(len(gateways), linkGateways)])
+	return n.linkTo(gateways[:min(len(gateways), linkGateways)], n.AgreedFrontsOf)
 }
 
 // linkTo takes a front of each gateway in turn.
-func (n *Network) linkTo(gateways []Gateway) Link {
+func (n *Network) linkTo(gateways []Gateway, frontsOf func(Gateway) []Gateway) Link {
 	l := Link{Network: n.id}
 	for i := range MaxFronts {
 		for _, g := range gateways {
-			if fronts := n.FrontsOf(g); i < len(fronts) && len(l.Gateways) < linkFronts {
+			if fronts := frontsOf(g); i < len(fronts) && len(l.Gateways) < linkFronts {
 				l.Gateways = append(l.Gateways, fronts[i])
 			}
 		}

@@ -22,7 +22,9 @@ type Network struct {
 	chain  []*Roster          // only ever appended to, or replaced whole
 	fronts map[Gateway]Fronts // replaced whole
 
-	frontsVersion uint64
+	countersigned   *Countersigned
+	countersignedBy *Roster
+	frontsVersion   uint64
 }
 
 // NewNetwork trusts the first roster, and verifies the others.
@@ -65,7 +67,8 @@ func canonical(r Roster) (*Roster, error) {
 // A fileEntry is a roster in a network file. The last also has the fronts that its gateways have signed.
 type fileEntry struct {
 	Roster
-	Fronts []Fronts `json:"fronts,omitempty"`
+	Fronts        []Fronts       `json:"fronts,omitempty"`
+	Countersigned *Countersigned `json:"countersigned,omitempty"`
 }
 
 // ParseNetwork reads a network file.
@@ -86,6 +89,7 @@ func ParseNetwork(file []byte) (*Network, error) {
 	n, err := NewNetwork(entries[0].Roster, later...)
 	if err == nil {
 		n.AddFronts(entries[len(later)].Fronts...)
+		n.AddCountersigned(entries[len(later)].Countersigned)
 	}
 	return n, err
 }
@@ -96,7 +100,8 @@ func (n *Network) File() []byte {
 	for _, r := range n.rosters() {
 		entries = append(entries, fileEntry{Roster: *r})
 	}
-	entries[len(entries)-1].Fronts = n.FrontsEver()
+	last := &entries[len(entries)-1]
+	last.Fronts, last.Countersigned = n.FrontsEver(), n.Countersigned()
 	return append(must(json.MarshalIndent(entries, "", "  ")), '\n')
 }
 

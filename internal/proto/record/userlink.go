@@ -63,9 +63,14 @@ func (p *PrivateLink) Code(c *wire.Codec) {
 func (p PrivateLink) String() string { return privateScheme + EncodeLink(&p) }
 
 // NewestLink is Link with the gateways that were listed last, which are the least likely to be blocked.
-func (n *Network) NewestLink() Link {
+func (n *Network) NewestLink() Link { return n.linkTo(n.newestGateways(), n.AgreedFrontsOf) }
+
+// OperatorsLink is NewestLink with any proposals, so it can be made while the council is down. It marks nobody only if all are given it.
+func (n *Network) OperatorsLink() Link { return n.linkTo(n.newestGateways(), n.FrontsOf) }
+
+func (n *Network) newestGateways() []Gateway {
 	gateways := n.Roster().Gateways
-	return n.linkTo(gateways[max(0, len(gateways)-linkGateways):])
+	return gateways[max(0, len(gateways)-linkGateways):]
 }
 
 // A UserLink is any link that a client takes. At most one of its pointers is set.

@@ -62,7 +62,7 @@ func update(network *record.Network, tables Tables, q *message.AskUpdate) wire.C
 	if q.Part > 0 && len(rosters) > 0 {
 		update.Rosters = rosters[:1]
 	} else if q.Fronts {
-		update.Fronts = network.FrontsEver()
+		update.Fronts, update.Countersigned = network.FrontsEver(), network.Countersigned()
 	}
 	if q.Part > 0 {
 		return update.Part(q.Part)

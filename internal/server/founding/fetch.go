@@ -50,6 +50,7 @@ func fetch(ctx context.Context, link record.Link, client func(record.Gateway) *g
 	for _, n := range networks {
 		if n != nil {
 			newest.AddFronts(n.FrontsEver()...)
+			newest.AddCountersigned(n.Countersigned())
 		}
 	}
 	return newest, nil
@@ -73,7 +74,7 @@ func fetchFrom(ctx context.Context, c *gatewayhttp.Client, id record.Hash) (*rec
 		if n, err := record.NamedNetwork(id, rosters); err != nil {
 			return nil, err
 		} else if len(page.Rosters) < message.MaxUpdateRosters {
-			n.AddFronts(page.Fronts...)
+			page.AddFrontsTo(n, true)
 			return n, nil
 		}
 	}

@@ -1,20 +1,16 @@
-// Package fronts spreads the fronts that gateways sign: from a gateway's directory to its
-// process, and from there to other gateways and to portals. It trusts only the gateways' signatures.
+// Package fronts spreads the fronts that gateways sign: from a gateway's directory to its process, from there to the
+// council, and so to other gateways and to portals. While the council is down they go to those directly. It trusts only signatures.
 // A [Reserve] replaces the fronts that are blocked.
 package fronts
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -49,36 +45,4 @@ func Load(dir string, n *record.Network) error {
 		}
 	}
 	return errors.Join(errors.New(`the fronts in its directory are damaged or outdated: fetch the network file, and run "hopscotchd fronts" again`), err)
-}
-
-// Follow adds to n the fronts that its gateways have, until ctx ends. No gateway waits for another. That with the key own is not asked.
-func Follow(ctx context.Context, n *record.Network, dial gatewayhttp.Dialer, own record.Key) {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	var followed sync.Map
-	for ok := true; ok; ok = host.Sleep(ctx, askEvery) {
-		for _, g := range n.Roster().Gateways {
-			if g.Key == (record.Key{}) || g.Key == own {
-				continue
-			}
-			if _, busy := followed.LoadOrStore(g, true); !busy {
-				tasks.Go(func() {
-					defer followed.Delete(g)
-					follow(ctx, n, g, dial)
-				})
-			}
-		}
-	}
-}
-
-// follow dials only what the council has listed, or a gateway could send a server anywhere.
-func follow(ctx context.Context, n *record.Network, g record.Gateway, dial gatewayhttp.Dialer) {
-	c := gatewayhttp.NewForServer(g, dial)
-	defer c.Close()
-	for ok := true; ok && slices.Contains(n.Roster().Gateways, g); ok = host.Sleep(ctx, askEvery) {
-		var update message.Update
-		if reply, err := c.Ask(ctx, message.AskFronts(n)); err == nil && reply.Decode(&update) == nil {
-			n.AddFronts(update.Fronts...)
-		}
-	}
 }

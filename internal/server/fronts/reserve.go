@@ -57,7 +57,9 @@ type Reserve struct {
 	reports reports
 	probe   string // what the probe under way carries, until it has arrived
 	left    int
-	fault   error // why its fronts are not in use
+	knows   *record.Countersigned // by which it last checked that its disk had not gone back
+	inUse   []record.Gateway      // as of then
+	fault   error                 // why its fronts are not in use
 	warning error
 }
 
@@ -151,7 +153,7 @@ func (r *Reserve) Run(ctx context.Context) {
 // fronts for which a further swap would take effect. A swap is undone by taking its domain out of the file.
 func (r *Reserve) publish() (unused, replaceable []record.Gateway) {
 	n := r.cfg.Network
-	fault := Load(r.cfg.Dir, n)
+	fault, agreed := Load(r.cfg.Dir, n), n.Countersigned()
 	entry, listed := n.Roster().GatewayByKey(r.cfg.Signer.Key())
 	domains, warning := r.readDomains(entry)
 	if listed {
@@ -160,6 +162,9 @@ func (r *Reserve) publish() (unused, replaceable []record.Gateway) {
 	var now []record.Gateway
 	if listed {
 		given, ok := r.given(entry)
+		if err := r.recover(given, agreed.Of(entry.Hash()).Now, domains); err != nil {
+			warning, agreed = errors.Join(warning, err), nil
+		}
 		want, open := r.swaps.apply(given)
 		if ok && !slices.Equal(want, given) {
 			fault = r.sign(entry, want)
@@ -171,7 +176,7 @@ func (r *Reserve) publish() (unused, replaceable []record.Gateway) {
 	}
 	unused = slices.DeleteFunc(slices.Clone(domains), func(d record.Gateway) bool {
 		same := func(f record.Gateway) bool { return keyOf(f) == keyOf(d) }
-		return slices.ContainsFunc(now, same) || slices.ContainsFunc(r.swaps.Made, func(s swap) bool { return same(s.By) || s.Blocked == keyOf(d) })
+		return slices.ContainsFunc(now, same) || r.swaps.gave(d)
 	})
 	broken := 0
 	for _, d := range unused {
@@ -187,6 +192,7 @@ func (r *Reserve) publish() (unused, replaceable []record.Gateway) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.fault, r.warning, r.left = fault, warning, len(unused)
+	r.knows, r.inUse = agreed, now
 	r.reports.follow(now)
 	return unused, replaceable
 }
@@ -232,6 +238,21 @@ func (r *Reserve) sign(entry record.Gateway, fronts []record.Gateway) error {
 		r.cfg.Network.AddFronts(signed)
 	}
 	return err
+}
+
+// add makes a swap. An earlier one of the same front has been undone, or that would not be in use.
+func (s *swaps) add(blocked, by record.Gateway) {
+	for i := range s.Made {
+		if s.Made[i].Blocked == keyOf(blocked) {
+			s.Made[i].Blocked = ""
+		}
+	}
+	s.Made = append(s.Made, swap{Blocked: keyOf(blocked), By: by})
+}
+
+// gave reports whether a domain is spent.
+func (s *swaps) gave(domain record.Gateway) bool {
+	return slices.ContainsFunc(s.Made, func(made swap) bool { return keyOf(made.By) == keyOf(domain) || made.Blocked == keyOf(domain) })
 }
 
 // apply returns the fronts to sign, and those of them that can be replaced.
@@ -311,14 +332,9 @@ func (r *Reserve) replace(ctx context.Context, blocked record.Gateway, unused []
 	}
 	delete(r.refused, keyOf(domain))
 	domain.IP = Address(ctx, r.cfg.Host, domain)
-	// An earlier swap of the same front has been undone, or it would not be in use.
-	made := slices.Clone(r.swaps.Made)
-	for i := range made {
-		if made[i].Blocked == keyOf(blocked) {
-			made[i].Blocked = ""
-		}
-	}
-	if err := r.save(swaps{r.cfg.Host.Now(), append(made, swap{Blocked: keyOf(blocked), By: domain})}); err != nil {
+	next := swaps{r.cfg.Host.Now(), slices.Clone(r.swaps.Made)}
+	next.add(blocked, domain)
+	if err := r.save(next); err != nil {
 		r.refused[keyOf(domain)] = time.Now()
 		r.cfg.Log.Warn("a blocked front cannot be replaced, since that could not be saved", "err", err)
 		return

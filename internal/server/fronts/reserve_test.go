@@ -282,6 +282,35 @@ func TestLostDataBringsNoBlockedDomainBack(t *testing.T) {
 	})
 }
 
+// Bug 2426. The backup is from before any swap, and the operator signs the old fronts again.
+func TestARebuiltGatewayLearnsFromTheCouncilWhatItHasSpent(t *testing.T) {
+	fakeclock.Run(t, func(t *testing.T) {
+		s := newSite(t, threeDomains)
+		s.report(20, 1, 0)
+		s.want("once a is blocked", "c b")
+		time.Sleep(pace)
+		s.report(20, 1, 0)
+		s.want("once c is too", "d b")
+		agreed := recordtest.Council{Network: s.cfg.Network}.Countersign()
+		s.stop()
+		s.check(os.Remove(filepath.Join(s.cfg.Dir, swapsName)))
+		s.start()
+		s.sign()
+		r, stale := s.reserve.Load(), s.cfg.Network.Fronts()[0]
+		s.cfg.Network.AddCountersigned(agreed)
+		if r.vouchesFor(stale) {
+			t.Error("it would have the council forget its swaps")
+		}
+		s.want("once it has heard the council", "d b")
+		if r.vouchesFor(stale) || !r.vouchesFor(s.cfg.Network.Fronts()[0]) || r.Left() != 1 {
+			t.Errorf("it offers the wrong fronts, or has %v domains left", r.Left())
+		}
+		time.Sleep(pace)
+		s.report(20, 1, 0)
+		s.want("once d is blocked", "e b")
+	})
+}
+
 func TestAStrangerCannotKeepABlockedFrontInUse(t *testing.T) {
 	knownbug.Open(t, 2428, "the fronts are [a b]")
 	fakeclock.Run(t, func(t *testing.T) {

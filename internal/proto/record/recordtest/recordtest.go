@@ -138,3 +138,17 @@ func (r *Relay) Withdraw(expires time.Time) []byte {
 	r.Registration.Sealed = nil
 	return r.Register(expires)
 }
+
+// Countersign has the council agree on the fronts that its gateways have signed, and returns that.
+func (c Council) Countersign() *record.Countersigned {
+	s := &record.Countersigned{Roster: c.Roster().Version}
+	if last := c.Countersigned(); last != nil {
+		s.Serial = last.Serial + 1
+	}
+	for _, f := range c.Fronts() {
+		s.Lists = append(s.Lists, record.AgreedFronts{Of: f.Of, Serial: f.Serial, Now: f.Now})
+	}
+	s.Votes = c.Votes(s.Statement(c.Roster()))
+	c.AddCountersigned(s)
+	return s
+}
