@@ -120,7 +120,7 @@ func TestAGatewayCannotMarkAClientWithFrontsOfItsOwn(t *testing.T) {
 			}
 		}
 	}
-	testbed.Run(t, testbed.Plan{Gateways: 1, Gateway: hostile}, func(w *testbed.World) {
+	testbed.Run(t, testbed.Plan{Relays: 6, Gateways: 1, Gateway: hostile}, func(w *testbed.World) {
 		public := frontNamed(w, "public")
 		changeFront(w, public)
 		time.Sleep(time.Minute)
@@ -131,6 +131,7 @@ func TestAGatewayCannotMarkAClientWithFrontsOfItsOwn(t *testing.T) {
 			return signed
 		}))
 		newcomer := w.Newcomer()
+		newcomer.Open()
 		newcomer.AwaitRelay(2 * time.Minute)
 		w.People[0].Close()
 		w.People[0].Open()
