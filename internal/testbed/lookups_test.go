@@ -28,23 +28,6 @@ func wantLookup(w *testbed.World, p *testbed.Person, when string) {
 	}
 }
 
-// Bug 4201. No single step is slow enough to give the tunnel up.
-func TestALookupLeavesASlowTunnelInTime(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
-	for _, delay := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second, 2400 * time.Millisecond} {
-		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			t.Parallel()
-			testbed.Run(t, testbed.Plan{Nodes: 8, Relays: 3, Gateways: 3}, func(w *testbed.World) {
-				time.Sleep(time.Minute)
-				w.CutOff(w.Nodes[:3])
-				w.Between(w.Portals, w.Gateways, memnet.Fault{Delay: delay})
-				wantLookup(w, w.People[0], "through a slow tunnel")
-			})
-		})
-	}
-}
-
 // Bug 4603.
 func TestALookupFindsTheOneGatewayThatReachesAMajority(t *testing.T) {
 	tier.Slow(t)

@@ -6,7 +6,7 @@
 
 **Fix.** The file lies beside `reserve`, and so is in the backup of the keys. An earlier one is taken over at the first start. **Cost.** None. **Test.** `TestLostDataBringsNoBlockedDomainBack`.
 
-**Open.** A gateway that is rebuilt has the backup's file. The newest signed list would show what followed, but only another gateway can give it that, and `join` signs a newer one first. That was read, and not built.
+**A gateway that is rebuilt** has the backup's file. It now [mends that from the council's list](../5600-countersigned-fronts.md#a-gateway-that-has-lost-its-disk-2426), even if `join` has signed the old fronts again. That needs the agreed domain to be in the `reserve` that was restored. **Test.** `TestARebuiltGatewayLearnsFromTheCouncilWhatItHasSpent`.
 
 **4405 is open,** and nothing was built. A lifeline without its files cannot tell itself from a new one.
 

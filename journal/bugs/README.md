@@ -792,10 +792,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
+- [4201](4201-a-lookups-thirty-seconds.md) A lookup's steps each had their own time, and reached few gateways (4603); nodes were late for a directory (4604), or forgot that they had caught up (4601).
 - [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
 - [5131](5131-what-is-left-of-the-restore.md) A gateway's copy counted as sound too early (and 5360); a void trial (5132); full disks at the gateways (4053, open).
 - [4702](4702-a-full-disk-pruned-the-only-copy.md) A full disk pruned a lone server's only copy of its log; and a hung one outlasted its link (4703).
-- [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent (partly open); so does a lifeline its bytes (4405, open).
+- [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent; so does a lifeline its bytes (4405, open).
 - [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.
 - [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
