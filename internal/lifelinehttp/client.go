@@ -29,8 +29,8 @@ const (
 	// A pull that follows news waits rideWait for a write of up to maxRide bytes, such as an acknowledgement, and saves it a push.
 	// The first waits longer, for the end of a handshake.
 	rideWait, firstRideWait, maxRide = 3 * gather, 50 * time.Millisecond, 512
-	// lastPoll is the longest that a client stays away, when the lifeline would rather not hold its request.
-	lastPoll = time.Second
+	// maxRest is the longest that a client stays away, when the lifeline says that it is over its rate.
+	maxRest = time.Second
 	// A push that overtakes a refused one waits for it, on a connection that it needs. So after a refusal they go singly for so long.
 	singleFor = 5 * time.Second
 	// reopenAfter is long enough for a lifeline to free some of its front's connections.
@@ -171,7 +171,7 @@ func (c *Conn) pullAll() error {
 			riding = c.awaitRide(a == c.opened)
 		}
 		began := time.Now()
-		host.Sleep(c.ctx, min(a.Rest, lastPoll))
+		host.Sleep(c.ctx, min(a.Rest, maxRest))
 		q := &request{Verb: pull, Pushed: riding.offset, Data: riding.data, Pulled: a.Offset + uint64(len(a.Data)), Most: most}
 		next, err := c.insist(q)
 		if err != nil {
@@ -204,12 +204,13 @@ func (c *Conn) awaitRide(first bool) ride {
 }
 
 // awaitPoll follows a pull that the lifeline had no room to hold. It waits a quarter of the time for which the
-// stream has been idle, or until there is a push, which is likely to be answered. It returns when the stream was last active.
+// stream has been idle, or until there is a push, which is likely to be answered. So someone who has long been idle
+// makes no more requests than if they were held. It returns when the stream was last active.
 func (c *Conn) awaitPoll(active time.Time) time.Time {
 	select {
 	case at := <-c.pushed:
 		return at
-	case <-time.After(jitter(min(gather+time.Since(active)/4, lastPoll))):
+	case <-time.After(jitter(min(gather+time.Since(active)/4, maxWait))):
 	case <-c.ctx.Done():
 	}
 	return active
@@ -250,7 +251,7 @@ func (c *Conn) pushAll() error {
 			if err != nil {
 				c.end(err)
 			}
-			host.Sleep(c.ctx, min(rest, lastPoll))
+			host.Sleep(c.ctx, min(rest, maxRest))
 		})
 	}
 	pushes.Wait()

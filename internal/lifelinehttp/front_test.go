@@ -189,6 +189,23 @@ func TestAFrontWithNoLimitIsNotPolled(t *testing.T) {
 	}
 }
 
+// Bug 4398. A share of the budget pays for about 290 requests.
+func TestIdlePeopleBehindAFrontsLimitPollSeldom(t *testing.T) {
+	tier.Slow(t)
+	withCrowd(t, func(c *crowd) {
+		const people = 60
+		n, conns := c.node(16, true), make([]*Conn, people)
+		c.each(people, time.Second, func(i int) { conns[i] = c.join(n) })
+		time.Sleep(5 * time.Minute)
+		each := n.requests.Load() / people
+		echoing := c.each(people, 2*time.Second, func(i int) { c.echo(conns[i], 1000) })
+		t.Log(each, echoing)
+		if each > 70 || echoing > 4*time.Second {
+			t.Errorf("each made %d requests in five minutes, and an echo then took %v", each, echoing)
+		}
+	})
+}
+
 func TestManySmallWritesShareARequest(t *testing.T) {
 	withCrowd(t, func(c *crowd) {
 		n := c.node(1000, false)

@@ -87,4 +87,7 @@ const (
 )
 
 // terms are how long each name in turn has an address to itself, round after round. A border's penalty must end within one.
-var terms = [...]time.Duration{30 * time.Second, 100 * time.Second, 200 * time.Second}
+var terms = [...]time.Duration{30 * time.Second, 100 * time.Second, 200 * time.Second, 400 * time.Second, 800 * time.Second}
+
+// Some borders renew a penalty at any attempt. So a long term is silent from its middle until its last lastTries.
+const lastTries = 15 * time.Second

@@ -149,7 +149,11 @@ func (s *Scheduler) rests(w Way, now time.Time) bool {
 	if len(sp.names) == 0 { // Once may have been a fault that passed.
 		return sp.suspects[name].spoilt > 1 && now.Sub(sp.suspects[name].last) < spoilerRests
 	}
-	return sp.term > 0 && name != sp.names[0] && sp.shownIn[name] == sp.term
+	if sp.term == 0 {
+		return false
+	}
+	left := sp.until.Sub(now)
+	return left > lastTries && left < sp.length()/2 || name != sp.names[0] && sp.shownIn[name] == sp.term
 }
 
 // repeats reports whether a way that has failed is tried again while its dial waits for others:

@@ -147,9 +147,17 @@ func TestALongFaultOrANewcomersCostsNoTerm(t *testing.T) {
 	}
 }
 
+func TestALongOrRenewedPenaltyShutsNobodyOut(t *testing.T) {
+	passPenalties(t, 5*time.Minute, 20*time.Second)
+}
+
 func TestNoPenaltyShutsAClientOut(t *testing.T) {
 	knownbug.Open(t, 2423, "shut out")
-	for _, penalty := range []time.Duration{5 * time.Minute, 20 * time.Second} {
+	passPenalties(t, 15*time.Minute)
+}
+
+func passPenalties(t *testing.T, penalties ...time.Duration) {
+	for _, penalty := range penalties {
 		w := newWorld()
 		w.addGateway("g", "shop.abroad=192.0.2.1", "news.abroad=192.0.2.1")
 		w.banned["shop.abroad"], w.penalty, w.punishAs = Cut, penalty, Cut
@@ -161,7 +169,9 @@ func TestNoPenaltyShutsAClientOut(t *testing.T) {
 			}
 		}
 		w.ask()
-		if w.run(time.Hour); w.took == 0 {
+		w.run(time.Hour)
+		t.Log(penalty, w.took)
+		if w.took == 0 {
 			t.Errorf("a penalty of %v has it shut out for an hour", penalty)
 		}
 	}

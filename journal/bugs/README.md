@@ -792,6 +792,9 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
+- [2423](2423-longer-penalties.md) Penalties that outlast a term, or that any attempt renews (narrowed).
+- [4398](4398-idle-polls.md) An idle user's polls spent their share of the lifeline.
+- [5141](5141-a-burst-of-resets.md) A burst of resets cost a connection.
 - [4201](4201-a-lookups-thirty-seconds.md) A lookup's steps each had their own time, and reached few gateways (4603); nodes were late for a directory (4604), or forgot that they had caught up (4601).
 - [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
 - [5131](5131-what-is-left-of-the-restore.md) A gateway's copy counted as sound too early (and 5360); a void trial (5132); full disks at the gateways (4053, open).

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"example.com/hopscotch/internal/gatewayhttp"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/listener"
@@ -139,7 +138,6 @@ func TestAFloodOfResetsLetsHeldRequestsFinish(t *testing.T) {
 }
 
 func TestABurstOfResetsLetsHeldRequestsFinish(t *testing.T) {
-	knownbug.Racy(t, 5141, "the held request ends with")
 	resetBesideAHeldRequest(t, 0)
 }
 

@@ -17,6 +17,8 @@ const (
 	maxUnhandled = 2
 	// handlerWait is how long the next request waits for one of those, before its connection is ended.
 	handlerWait = 5 * time.Second
+	// startWait is how long a reset waits for them.
+	startWait = 250 * time.Millisecond
 	// maxUnanswered is how many frames are read while one write waits for the peer.
 	maxUnanswered = 64
 
@@ -74,14 +76,32 @@ func (c *pacedConn) awaitTurn(kind http2.FrameType) bool {
 		c.writing <- struct{}{}
 		<-c.writing
 	}
-	if kind != http2.FrameHeaders {
-		return true
+	switch kind {
+	case http2.FrameHeaders:
+		return c.takePlace(handlerWait)
+	case http2.FrameRSTStream:
+		c.awaitHandlers()
 	}
+	return true
+}
+
+func (c *pacedConn) takePlace(wait time.Duration) bool {
 	select {
 	case c.unhandled <- struct{}{}:
 		return true
-	case <-time.After(handlerWait):
+	case <-time.After(wait):
 		return false
+	}
+}
+
+// awaitHandlers comes before a reset. Package http drops a request that is reset while it waits for a handler, so its place would be lost.
+func (c *pacedConn) awaitHandlers() {
+	taken := 0
+	for taken < maxUnhandled && c.takePlace(startWait) {
+		taken++
+	}
+	for range taken {
+		<-c.unhandled
 	}
 }
 
