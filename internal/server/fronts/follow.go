@@ -101,8 +101,7 @@ func (f *Follower) followCouncil(ctx context.Context) {
 
 func (f *Follower) mayOffer(p record.Fronts) bool {
 	if entry, ok := f.Network.Roster().GatewayByKey(f.own()); ok && f.Reserve != nil && entry.Hash() == p.Of {
-		changes := !slices.Equal(p.Now, f.Network.Countersigned().Of(p.Of).Now) // It signs its swaps again at each start.
-		return changes && f.Network.Proposed(p) && f.councilUp.Load() && f.Reserve.vouchesFor(p)
+		return f.Network.Proposed(p) && f.councilUp.Load() && f.Reserve.vouchesFor(p)
 	}
 	return f.isFirst(p)
 }
