@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/testbed"
 	"example.com/hopscotch/internal/testbed/memnet"
 	"example.com/hopscotch/internal/testbed/tier"
@@ -77,5 +78,20 @@ func TestNodesThatHaveLongLackedADirectoryFetchItWhenTheyAreAsked(t *testing.T) 
 		heal()
 		w.People[0].Open()
 		wantLookup(w, w.People[0], "once the nodes are back")
+	})
+}
+
+// Bug 4401.
+func TestALookupIsNotPutOffAsADeadRelaysLeaseEnds(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Nodes: 8, Relays: 4, Params: func(p *record.Params) { p.Lease = 30 * time.Second }}, func(w *testbed.World) {
+		p := w.People[0]
+		p.Relay().Kill()
+		for end := time.Now().Add(35 * time.Second); time.Now().Before(end); {
+			if _, err := p.Client.Lookup(w.T.Context()); err != nil {
+				w.T.Fatal(err)
+			}
+		}
 	})
 }

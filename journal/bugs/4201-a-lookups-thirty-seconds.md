@@ -1,4 +1,4 @@
-# 4201, 4603, 4604, 4601: a lookup's 30 s
+# 4201, 4603, 4604, 4601, 4401: a lookup's 30 s
 
 **Found by** models that tested 259a0610 on real processes: see [4600](4600-open-bugs-that-were-not-listed.md).
 
@@ -8,6 +8,7 @@
 | 4603 | Three rounds reached three gateways | If those bring no majority, and nobody is busy, the missing replicas are asked for through every gateway | `TestALookupFindsTheOneGatewayThatReachesAMajority` |
 | 4604 | A node that lacked a directory backed off, whoever asked it | That reply hurries it, as other refusals did: three times at once, and then once a minute | `TestNodesThatHaveLongLackedADirectoryFetchItWhenTheyAreAsked` |
 | 4601 | A node noted that it had caught up only once the council had set its clock | Five intact disks need no clock | `TestANodeThatCaughtUpWithoutTheCouncilKeepsThatOverARestart` |
+| 4401 | The six lookups that were put off were probably one for each relay that had been killed: on the fake clock that happens, in the same words. In its last half second a lease may be neither returned nor left out | The lookup waits for that lease to end, 2 s at most, and asks again | `TestALookupIsNotPutOffAsADeadRelaysLeaseEnds` |
 | part of 1403 | Nothing was withdrawn from nodes, and what was withdrawn from members still took a turn | A gateway withdraws a lookup when its batch ends, and that takes it out of the queue | `TestAStarvedNodeSpendsNoTurnOnLookupsThatAreOver`, `TestWhatNobodyAwaitsIsWithdrawnUnlessItMayBeAWrite` |
 
 ## Choices

@@ -79,7 +79,7 @@ func (c *Client) sweep(l *epochLookup) (*round, []int) {
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
 
-// maxEarly is the longest that a lookup waits for its epoch to begin, rather than being refused.
+// maxEarly is the longest that a lookup waits for its epoch to begin, or a lease to end, rather than being refused.
 const maxEarly = 2 * time.Second
 
 // maxPoll is the longest that a lookup waits for every gateway to tell the time.
@@ -260,6 +260,10 @@ func (c *Client) reportedEpoch() uint32 {
 func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay), b basis) *epochLookup {
 	l := c.askReplicas(ctx, epoch, id, early, b)
 	if c.distrustRecalled(l) {
+		l = c.askReplicas(ctx, epoch, id, early, b)
+	}
+	// A lease that is just ending may be neither returned nor left out. The replicas are asked again, since it may have been renewed.
+	if lapse := l.state.Lapse; lapse > 0 && lapse <= maxEarly && host.Sleep(ctx, lapse+time.Millisecond) {
 		l = c.askReplicas(ctx, epoch, id, early, b)
 	}
 	return l

@@ -125,6 +125,8 @@ type Result struct {
 	Stale bool
 	// Early is how long it is until the epoch has certainly begun, if it is about to. There is no Majority before then.
 	Early time.Duration
+	// Lapse is how long it is until every Candidate that is no Entry has certainly expired, if only they stand in the way of a Majority.
+	Lapse time.Duration
 	// Latest is the latest that the time may be, and so names the epoch to look in if this one is Stale.
 	Latest time.Time
 	// LeasesBy is the time by which the Entries were judged.
@@ -205,6 +207,12 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
 	result.Unsure = !result.Majority && (contradicted || outrun || (vague && !judged) || result.Early > params.Slack()/2)
+
+	for _, e := range result.Candidates {
+		if current && counted >= majority && !result.Unsure && !slices.Contains(result.Entries, e) {
+			result.Lapse = max(result.Lapse, e.Expires().Sub(span.Earliest))
+		}
+	}
 
 	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
 	wrongEpoch := result.Stale || (elsewhere && !span.Known())
