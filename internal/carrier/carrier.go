@@ -77,6 +77,7 @@ type Flight struct {
 	Route
 	Timestamp time.Time // see [ReplayFilter]
 	Shape     Shape     // of the traffic both ways
+	Now       time.Time // the dialer's best guess, by which a certificate is judged; zero means the date
 
 	// First is the stream's first bytes, at most MaxFirst. They have no forward
 	// secrecy, and others who hold the secret may be able to read them.
@@ -131,6 +132,10 @@ type ListenConfig struct {
 	// NotBefore, if not nil, tells a time by which every earlier run of the listener had
 	// certainly ended, or the zero time while none is known. See [ReplayFilter].
 	NotBefore func() time.Time
+
+	// Skew, if not zero, must be from [NewSkew], and be no other listener's. A flight whose timestamp is that far
+	// out was made for this run, whatever the clocks say. So it is admitted without NotBefore.
+	Skew time.Duration
 
 	// Premature, if not nil, outlasts the listener.
 	Premature Premature

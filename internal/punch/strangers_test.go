@@ -1,6 +1,7 @@
 package punch
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -8,24 +9,24 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/punch/punchtest"
 	"example.com/hopscotch/internal/testbed/memnet"
 )
 
 func TestTwoLyingSTUNServersLearnNoRelay(t *testing.T) {
-	knownbug.Open(t, 1414, "the relay sent to the liars")
 	synctest.Test(t, func(t *testing.T) {
-		network, listed := memnet.New(time.Millisecond), []string{"10.1.0.1:3478", "10.2.0.1:3478"}
-		for _, addr := range listed {
+		network, listed := memnet.New(time.Millisecond), []string{"10.1.0.1:3478", "10.2.0.1:3478", "10.3.0.1:3478"}
+		for _, addr := range listed[:2] { // The third is down.
 			socket, _ := network.Machine(netip.MustParseAddrPort(addr).Addr()).Host().ListenUDPFunc(addr)
 			defer socket.Close()
 			go punchtest.ServeSTUN(socket, func(netip.AddrPort) netip.AddrPort { return caller })
 		}
 		socket, _ := network.Host("10.9.0.1").OpenUDP()
-		m, _ := Locate(t.Context(), socket, listed, nil, caller.Addr())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		m, _ := Locate(ctx, socket, listed, nil, caller.Addr(), netip.Addr{})
 		d := newTestDoor()
-		if d.Open(t.Context(), &d.callFrom(m.Addr).Sealed, netip.Addr{}, 1); slices.Contains(d.to, caller.String()) {
+		if d.Open(t.Context(), &d.callFrom(m.Addr).Sealed, Tag{}, netip.Addr{}, 1); slices.Contains(d.to, caller.String()) {
 			t.Error("the relay sent to the liars")
 		}
 	})
@@ -35,7 +36,7 @@ func TestCallsCannotFloodAThirdParty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		for range 500 {
-			d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1)
+			d.Open(t.Context(), &d.callFrom(caller).Sealed, Tag{}, netip.Addr{}, 1)
 		}
 		if len(d.to) > 100 {
 			t.Errorf("an address that never answered got %d datagrams at once", len(d.to))
@@ -47,7 +48,7 @@ func TestAnAddressThatAnswersGetsEveryHole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		for range 500 {
-			if _, err := d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1); err != nil {
+			if _, err := d.Open(t.Context(), &d.callFrom(caller).Sealed, Tag{}, netip.Addr{}, 1); err != nil {
 				t.Fatal(err)
 			}
 			d.Heard(net.UDPAddrFromAddrPort(caller))
@@ -56,11 +57,10 @@ func TestAnAddressThatAnswersGetsEveryHole(t *testing.T) {
 }
 
 func TestCallsCannotFloodAThirdPartysNetwork(t *testing.T) {
-	knownbug.Open(t, 1441, "a network that never answered")
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		for i := range 500 {
-			d.Open(t.Context(), &d.callFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, 0, byte(i)}), 4000)).Sealed, netip.Addr{}, 1)
+			d.Open(t.Context(), &d.callFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, 0, byte(i)}), 4000)).Sealed, Tag{}, netip.Addr{}, 1)
 		}
 		if len(d.to) > 100 {
 			t.Errorf("a network that never answered got %d datagrams at once", len(d.to))

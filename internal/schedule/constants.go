@@ -27,6 +27,8 @@ const (
 	// maxAlone is the longest that one attempt goes unhedged. The line's round trip would
 	// not do as a bound, since one slow handshake can be all that is known of it.
 	maxAlone = 5 * time.Second
+	// maxHeldByGuards outlasts a wave in which every gateway is late with each of a person's requests.
+	maxHeldByGuards = 10 * time.Second
 	// excusedFor is how long it is remembered that a gateway has used up its grace.
 	excusedFor = time.Minute
 	// retryEvery is how often what has failed is tried again, while something slow is waited for.

@@ -199,7 +199,7 @@ func (r *Race) isLastCall(v View) bool {
 // keepsToGuards reports whether enough gateways have an urgent request, for now. One of them has only just served,
 // so it is probably the servers behind it that are late. Each further copy would add to their work, and cost a handshake.
 func (r *Race) keepsToGuards(v View) bool {
-	if !r.Urgent || r.hidden || len(r.open) < max(Guards, r.copies(v)) || v.Now.Sub(r.began) >= maxAlone {
+	if !r.Urgent || r.hidden || !r.g.trustsGuards() || len(r.open) < max(Guards, r.copies(v)) || v.Now.Sub(r.began) >= maxAlone {
 		return false
 	}
 	return slices.ContainsFunc(r.open, func(a *Attempt) bool {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
 )
 
@@ -253,7 +252,7 @@ func TestALookThatIsRuledOutIsNeverSold(t *testing.T) {
 		for _, c := range []struct {
 			oneIn, effort int // of relays on tcp, and of the voucher
 			hint          time.Duration
-		}{{8, 1, 0}, {10, 1, ladder.LongHint}, {10, 16, 0}, {20, 16, ladder.LongHint}, {20, 64, 0}, {400, 256, noRelayHint}, {1000, 1, noRelayHint}} {
+		}{{8, 1, 0}, {8, 64, 0}, {10, 1, noRelayHint}, {10, 16, noRelayHint}, {20, 64, noRelayHint}, {400, 256, noRelayHint}, {1000, 1, noRelayHint}} {
 			n := foundOn(t, 800, 8000, func(i int) Carrier {
 				if i/2%c.oneIn == 0 && c.oneIn <= 400 {
 					return reach.TCP
@@ -270,6 +269,34 @@ func TestALookThatIsRuledOutIsNeverSold(t *testing.T) {
 			if granted := c.hint == 0; hint != c.hint || granted != (r.Carrier == reach.TCP) || granted != n.Spent(key('v', 0)) || granted != n.Left(from) {
 				t.Errorf("%+v without %d: it got carrier %d, and the hint %v", c, lost, r.Carrier, hint)
 			}
+		}
+	}
+}
+
+// Bug 5402. The censor solves 5,120 puzzles' worth at each effort, and spends each voucher on leaving its last home.
+func TestNoEffortAimsAVoucherAtARareLook(t *testing.T) {
+	shown := func(effort int, avoid ...Carrier) int {
+		n := foundOn(t, 2048, 8000, func(i int) Carrier {
+			if i/2%16 == 0 {
+				return reach.TCP
+			}
+			return reach.TLS
+		})
+		rare, from := map[Key]bool{}, Key{}
+		for i := range 5120 / effort {
+			n.pass(n.set.Warmup)
+			if home, _ := n.Redeem(Redemption{Identity: key('v', i), From: from, Effort: effort, Avoid: avoid}); home != 0 {
+				if r, _ := n.relayOf(home); r.Carrier == reach.TCP {
+					rare[r.Key] = true
+				}
+				from = key('v', i)
+			}
+		}
+		return len(rare)
+	}
+	for _, effort := range []int{16, 64, 256} {
+		if aimed, byChance := shown(effort, reach.TLS, NoTLS), shown(effort); aimed > byChance {
+			t.Errorf("at effort %d it is shown %d rare relays by asking, and %d by chance", effort, aimed, byChance)
 		}
 	}
 }
@@ -308,5 +335,55 @@ func TestWhoeverRulesOutUDPIsGivenARelayThatOthersLeftIfThereIsNoOther(t *testin
 	n.pass(time.Hour)
 	if r := n.move(Key{}, reach.UDP, StrictLine, NoPunch, NoUDP); r.Carrier != reach.TLS {
 		t.Error("it got carrier", r.Carrier)
+	}
+}
+
+// Bug 4701.
+func TestASuccessorThatCannotRegisterAtAFullPortalIsReplacedAtOnce(t *testing.T) {
+	for _, registered := range []bool{false, true} {
+		n := found(t, 400, 8000)
+		n.pass(time.Minute)
+		home := n.oldestHomes(1)[0]
+		n.kill(home)
+		first := n.homes.get(home).last()
+		if registered {
+			n.Used(home, first.Key)
+		}
+		n.SetUnsaving(map[Key]bool{first.Portal: true})
+		n.pass(2 * n.set.Warmup)
+		if n.NeedsRefill(home) {
+			n.Refill(home)
+		}
+		if now := n.homes.get(home).last(); registered != (now == first) || !registered && now.Portal == first.Portal {
+			t.Errorf("registered is %v, and it is replaced: %v", registered, now != first)
+		}
+	}
+}
+
+// Bug 5449. The other portal has no relay to give.
+func TestAHomeWaitsFreeForThePortalThatHasItsSuccessorToSaveAgain(t *testing.T) {
+	for _, relays := range []int{2, 40} { // with none in reserve, and with some
+		n := found(t, 1, 4)
+		home := n.homeOf(key('i', 0))
+		full := n.homes.get(home).last().Portal
+		for i := range relays - 1 {
+			r := testRelay(100 + i)
+			r.Portal = full
+			n.must(n.Enrol(r))
+		}
+		if relays == 2 {
+			n.join(n.newHome(0, n.relays.get(key('r', 100))), key('v', 0))
+		}
+		n.SetUnsaving(map[Key]bool{full: true})
+		n.kill(home)
+		for waited := time.Duration(0); waited < 3*time.Minute; waited += time.Second {
+			n.pass(time.Second)
+			if p, _ := n.Prospect(home); p != Due {
+				t.Fatalf("with %d relays, after %v its prospect is %v", relays, waited, p)
+			}
+		}
+		if n.SetUnsaving(nil); !n.Refill(home) {
+			t.Error("it gets no successor once the disk is mended")
+		}
 	}
 }

@@ -61,7 +61,7 @@ type absence uint8
 const (
 	present   absence = iota
 	silent            // its portal found it gone
-	withdrawn         // it said that it was leaving
+	withdrawn         // it said that it was leaving, or its machine that it had stopped
 	orphaned          // its portal has not been heard for Settings.Orphan epochs
 	givenUp           // it may be alive, but has not been shown to serve
 	unheard           // it was given up while its portal was silent, so nothing at all is known of it
@@ -146,10 +146,13 @@ func (s *State) Gone(key, portal Key, asked bool) error {
 }
 
 // Withdraw is Gone, for a relay that has said it is leaving. It may come back.
-func (s *State) Withdraw(key, portal Key) error {
+func (s *State) Withdraw(key, portal Key) error { return s.Stopped(key, portal, true) }
+
+// Stopped is Gone, for a relay whose machine says that it no longer runs. Nobody has knocked it offline, so it is as if it had withdrawn.
+func (s *State) Stopped(key, portal Key, asked bool) error {
 	r, err := s.reportedRelay(key, portal)
 	if err == nil {
-		s.lose(r, withdrawn, true)
+		s.lose(r, withdrawn, asked)
 	}
 	return err
 }
@@ -170,6 +173,19 @@ func (s *State) Spend(key, portal Key) error {
 		s.lose(r, drained, true)
 	}
 	return err
+}
+
+// Failing records that a relay in service has not served for a while, though its portal cannot yet tell whether it will again.
+// Its homes keep it, and take no more people.
+func (s *State) Failing(key, portal Key) {
+	r := s.relays.get(key)
+	if s.rules < Revision5Rules || r == nil || r.Portal != portal {
+		return
+	}
+	for _, h := range slices.Clone(r.homes) {
+		s.endTrial(h)
+		s.closeHome(h)
+	}
 }
 
 // SetSilent says which portals are not reporting at present. Any of their relays may be
@@ -238,8 +254,7 @@ func (s *State) revive(r *relay) {
 	if !failedOver && s.now >= s.founding {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
-	// A new key does not make an address unknown.
-	r.exposed = s.exposedAt(r.Address) > 0
+	r.exposed = s.isKnown(r.Address)
 	s.updateState(r)
 	for _, h := range r.homes {
 		s.reseat(h)
@@ -304,6 +319,7 @@ func (s *State) forget(r *relay) {
 		h.held = without(h.held, r)
 	}
 	s.recent = without(s.recent, r)
+	s.noteKnown(r)
 	s.markChanged(r)
 	s.unindex(r)
 	s.relays.remove(r.Key)

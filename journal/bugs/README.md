@@ -404,7 +404,11 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4053](4053-full-disks-at-witnesses.md) Full disks at both gateways stopped every move.
 - [4369](4369-a-sweep-was-forgotten.md) A node forgot at a restart that it had dropped records.
 - [4370](4370-old-disks-that-passed.md) Three kinds of old disk passed for current.
-- [4350](4350-one-server-and-its-users-wallets.md) One server confirms homes that are on one disk (open).
+- [4350](4350-one-server-and-its-users-wallets.md) One server confirmed homes that were on one disk.
+- [5481](5481-a-new-witness-waited-for-a-snapshot.md) A new witness waited hours for its snapshot, and a hostile one could have old blocks sealed in every poll (4394).
+- [4373](4373-a-network-that-names-no-release.md) A stolen key and one gateway installed code wherever the council had named no release.
+- [4378](4378-four-holes-on-the-users-machine.md) A private link was dialled unasked; metrics behind a translator (4385); a library inside `--tun` (2141); two networks with one address (4402).
+- [5147](5147-a-log-copy-that-was-given-up.md) A `log-copy` that had been given up out of reach proved a restore whole.
 - [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221.
 ## The user's machine, from 259a0610 on
 
@@ -793,6 +797,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
 - [2423](2423-longer-penalties.md) Penalties that outlast a term, or that any attempt renews (narrowed).
+- [3522](3522-guards-that-take-turns.md) Two guards could hold every urgent request (narrowed).
 - [4398](4398-idle-polls.md) An idle user's polls spent their share of the lifeline.
 - [5141](5141-a-burst-of-resets.md) A burst of resets cost a connection.
 - [4201](4201-a-lookups-thirty-seconds.md) A lookup's steps each had their own time, and reached few gateways (4603); nodes were late for a directory (4604), or forgot that they had caught up (4601).
@@ -804,3 +809,12 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
 - [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.
+- [5448](5448-the-puzzles-own-save-failed.md) A home was lost if the puzzle's own save was the first to find the disk full.
+- [5402](5402-no-effort-buys-a-rare-look.md) A censor could aim costly vouchers at a rare look; why 5092 and 4365 stay open.
+- [4602](4602-grants-dropped-for-nobody.md) A relay's grants were dropped though no council could replace it (also 4600).
+- [5440](5440-sent-to-a-failing-relay.md) People were sent to a relay that its portal doubted.
+- [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience; an older relay's word was not answered (5443).
+- [5442](5442-other-homes-deaths.md) Other homes' deaths cost a voucher (open for silent ones).
+- [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
+- [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
+- [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.

@@ -62,6 +62,7 @@ func (c *Client) run() {
 	c.wg.Go(c.followBulletins)
 	c.wg.Go(c.settlePrivateOperator)
 	c.wg.Go(c.keepPasses)
+	c.wg.Go(c.keepReceipt)
 	c.wg.Go(c.keepClaiming)
 	c.wg.Go(c.keepArming)
 	c.wg.Go(c.sleepWhenIdle)
@@ -317,6 +318,9 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 		return nil, errRemoved
 	}
 	dialer := carrier.Dialer{Sockets: c.cfg.Host.Sockets(), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt, Uncut: guess.uncut, Sent: guess.sent}
+	if attempt%2 == 1 { // The relay may have restarted since it asked for this.
+		dialer.Skew = relay.Skew
+	}
 	if dial := dialer.Sockets.DialTCP; dial != nil && guess.sent != nil {
 		dialer.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
 			guess.sent()

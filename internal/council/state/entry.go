@@ -21,6 +21,7 @@ type Entry struct {
 	Arming       *message.Arming
 	Bundle       []message.ShortMove
 	Revoked      *RevokedReport
+	Readmission  *message.Readmission
 	Fronts       *record.Fronts
 }
 
@@ -35,6 +36,7 @@ const (
 	holdsBundle
 	holdsLaterReport
 	holdsRevoked
+	holdsReadmission
 	holdsFronts
 )
 
@@ -50,6 +52,8 @@ func (e *Entry) holds() uint8 {
 		return holdsBundle
 	case e.Revoked != nil:
 		return holdsRevoked
+	case e.Readmission != nil:
+		return holdsReadmission
 	case e.Fronts != nil:
 		return holdsFronts
 	}
@@ -78,6 +82,9 @@ func (e *Entry) Code(c *wire.Codec) {
 		return
 	case holdsRevoked:
 		codeField(c, &e.Revoked)
+		return
+	case holdsReadmission:
+		codeField(c, &e.Readmission)
 		return
 	case holdsFronts:
 		codeField(c, &e.Fronts)
@@ -145,6 +152,8 @@ func Verify(n *record.Network, raw []byte) error {
 		return nil
 	case e.Revoked != nil:
 		return e.Revoked.verify(n)
+	case e.Readmission != nil:
+		return e.Readmission.Verify(n)
 	case e.Fronts != nil:
 		return verifyFronts(n, e.Fronts)
 	case e.PassRequest != nil:

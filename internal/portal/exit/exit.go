@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
@@ -56,6 +57,7 @@ func within(prefixes []netip.Prefix, ip netip.Addr) bool {
 type Exit struct {
 	policy        Policy
 	own           []netip.Prefix
+	sources       []netip.Prefix                 // those of own that sites may see
 	machine       func(netip.Addr) (bool, error) // whether an address reaches it now
 	ingress       map[netip.AddrPort]string      // where the ingress listens, by each address at which a stranger finds it
 	isGateway     func(target string) bool
@@ -103,6 +105,9 @@ func New(cfg Config) *Exit {
 		policy: cfg.Policy, own: append(own, just(cfg.Egress), just(cfg.OtherEgress)), machine: reachesMachine, isGateway: cfg.IsGateway,
 		ingress: map[netip.AddrPort]string{cfg.Ingress: local, cfg.AdvertisedIngress: local},
 		resolve: names.resolve, ask: names.ask, spare: names.spare, guard: guard, names: &names.silence, first: egressOf(cfg.Host),
+	}
+	if e.sources = []netip.Prefix{just(cfg.Egress), just(cfg.OtherEgress)}; !cfg.Egress.IsValid() || cfg.Egress == cfg.Ingress.Addr() {
+		e.sources = e.own // The ingress is then no secret.
 	}
 	var other *egress
 	switch {
@@ -198,10 +203,11 @@ func (e *Exit) reach(ctx context.Context, target string, connect func(context.Co
 
 // allowed returns those of ips that clients may reach, in their plain forms. It fails if there is none.
 func (e *Exit) allowed(ips []netip.Addr, port uint16) (addrs []netip.AddrPort, _ error) {
+	monitored := port >= metrics.FirstMonitoredPort && port <= metrics.LastMonitoredPort
 	for _, ip := range ips {
 		addr := netip.AddrPortFrom(e.plain(ip), port)
-		public := host.IsPublic(addr.Addr()) && !mayLeadInside(addr.Addr(), e.nat64.areAnnounced())
-		if (public || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
+		public := host.IsPublic(addr.Addr()) && !e.mayLeadInside(addr.Addr())
+		if (public && !monitored || e.exempt(addr)) && !e.denied().address(addr.Addr()) {
 			addrs = append(addrs, addr)
 		}
 	}
@@ -229,11 +235,20 @@ func (e *Exit) route(addr netip.AddrPort) (*egress, string) {
 // connect dials addr, unless it is one of the portal's own. Then it waits until ctx ends, as if
 // nothing were there. A prompt refusal would let a client find the ingress by scanning near the egress.
 // The ingress's own port takes connections from everyone else, so it must take the exit's too.
-func (e *Exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
+func (e *Exit) connect(ctx context.Context, addr netip.AddrPort) (_ net.Conn, err error) {
 	from, to := e.route(addr)
 	if from == nil {
 		return nil, tunnel.ErrUnreachable
 	}
+	knocks := tunnelserver.KnocksOf(ctx)
+	if err := knocks.Take(ctx); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err == nil {
+			knocks.Answered()
+		}
+	}()
 	if local, ok := e.ingress[addr]; ok {
 		return from.dial(ctx, local)
 	}
