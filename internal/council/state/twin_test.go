@@ -58,6 +58,7 @@ func TestAStateThatIsLoadedIsTheStateThatWasSaved(t *testing.T) {
 				block = append(block, Entry{Revoked: &RevokedReport{Member: uint16(1 + i%4), Operator: keyOf("operator", 0), Revoked: []record.Hash{{byte(i / 3)}}}})
 				lost := message.HomeReceipt{Identity: keyOf("lost", i/2), Home: uint64(i % 5), Lane: uint8(i % 3), Relay: keyOf("any", i%w.relays), Epoch: w.Epoch()}
 				block = append(block, Entry{Readmission: &message.Readmission{Receipt: lost}})
+				block = append(block, Entry{Fronts: &record.Fronts{Of: record.Hash{byte(i / 50)}, Serial: uint64(i % 40), Now: w.network.Roster().Gateways}})
 			}
 			effects, digest := w.Apply(hash, encoded(block))
 			if twin.seating.Rules() == seating.FirstRules {
@@ -189,7 +190,7 @@ func (c coverage) add(e Entry) {
 // inert are the fields that a founded state ignores, or only stores.
 var inert = []string{"MemberReport.Salt", "HomeRequest.ReplyKey", "HomeRequest.Signature", "Event.Attachment", "Event.Commitment", "Event.ContactBackup",
 	"Request.Week", "Request.Holder", "Request.Signature", "Arming.Signature", "ShortMove.Signature", "RevokedReport.Signature",
-	"HomeReceipt.Signature", "Readmission.Signature"}
+	"HomeReceipt.Signature", "Readmission.Signature", "Fronts.Former", "Fronts.Signature"}
 
 func (c coverage) fields(of any) {
 	v := reflect.ValueOf(of)

@@ -80,11 +80,11 @@ func (t *Tally) Next() (replicas []int, want int) {
 }
 
 // Add takes a replica's reply, with the steady clock's readings when the request
-// was sent and this came back.
-func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) {
+// was sent and this came back. It reports whether that is the replica's first.
+func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) bool {
 	r := &t.replicas[replica]
 	if r.sample != nil {
-		return
+		return false
 	}
 	r.sample = &timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: sent, Received: received}
 	if reply.Status == message.Retry {
@@ -96,6 +96,18 @@ func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) 
 		r.counts = t.results.add(found.Records) && reply.Status == message.OK
 		r.hold = time.Duration(found.Seconds) * time.Second
 	}
+	return true
+}
+
+// Lacking returns how many more replicas must be reached for a majority, even if all that said Retry come to count.
+func (t *Tally) Lacking() int {
+	lacking := t.shard.Majority()
+	for _, r := range t.replicas {
+		if r.counts || r.hint > 0 {
+			lacking--
+		}
+	}
+	return lacking
 }
 
 // A Result is what a lookup has established so far.
@@ -113,6 +125,8 @@ type Result struct {
 	Stale bool
 	// Early is how long it is until the epoch has certainly begun, if it is about to. There is no Majority before then.
 	Early time.Duration
+	// Lapse is how long it is until every Candidate that is no Entry has certainly expired, if only they stand in the way of a Majority.
+	Lapse time.Duration
 	// Latest is the latest that the time may be, and so names the epoch to look in if this one is Stale.
 	Latest time.Time
 	// LeasesBy is the time by which the Entries were judged.
@@ -193,6 +207,12 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
 	result.Unsure = !result.Majority && (contradicted || outrun || (vague && !judged) || result.Early > params.Slack()/2)
+
+	for _, e := range result.Candidates {
+		if current && counted >= majority && !result.Unsure && !slices.Contains(result.Entries, e) {
+			result.Lapse = max(result.Lapse, e.Expires().Sub(span.Earliest))
+		}
+	}
 
 	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
 	wrongEpoch := result.Stale || (elsewhere && !span.Known())
