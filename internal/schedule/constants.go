@@ -27,6 +27,8 @@ const (
 	// maxAlone is the longest that one attempt goes unhedged. The line's round trip would
 	// not do as a bound, since one slow handshake can be all that is known of it.
 	maxAlone = 5 * time.Second
+	// maxHeldByGuards outlasts a wave in which every gateway is late with each of a person's requests.
+	maxHeldByGuards = 10 * time.Second
 	// excusedFor is how long it is remembered that a gateway has used up its grace.
 	excusedFor = time.Minute
 	// retryEvery is how often what has failed is tried again, while something slow is waited for.
@@ -39,6 +41,8 @@ const (
 	// maxHidden is how long a request goes unanswered through the tunnel before it is sent directly.
 	// A brief one has briefWork more, and any other as long as its servers may take.
 	maxHidden, briefWork = 10 * time.Second, time.Second
+	// directShare is how much of a lookup's time is kept for the direct paths: a handshake, the time, and three rounds.
+	directShare = 20 * time.Second
 	// readEvery is how often a race looks at the line, and at the tunnel.
 	readEvery = time.Second
 )
@@ -85,4 +89,7 @@ const (
 )
 
 // terms are how long each name in turn has an address to itself, round after round. A border's penalty must end within one.
-var terms = [...]time.Duration{30 * time.Second, 100 * time.Second, 200 * time.Second}
+var terms = [...]time.Duration{30 * time.Second, 100 * time.Second, 200 * time.Second, 400 * time.Second, 800 * time.Second}
+
+// Some borders renew a penalty at any attempt. So a long term is silent from its middle until its last lastTries.
+const lastTries = 15 * time.Second
