@@ -15,8 +15,8 @@ import (
 	"time"
 )
 
-// stunFaults is what each STUN server does wrong: "silent", "port", "address" or nothing.
-var stunFaults [3]atomic.Value
+// stunFaults is what each STUN server does wrong: "silent", "port", "address" or nothing. A client needs three, so one is spare.
+var stunFaults [4]atomic.Value
 
 // stunServers answer binding requests, as RFC 8489 says.
 func stunServers(*stage) (flags []string) {
@@ -105,7 +105,7 @@ func TestAuditBehindNAT(t *testing.T) {
 	}, stunServers, lifeline())
 }
 
-// While clients start, two or all of the STUN servers fall silent, once or again and again. That is no block. A line that loses UDP is one.
+// While clients start, all or all but one of the STUN servers fall silent, once or again and again. That is no block. A line that loses UDP is one.
 func TestAuditBlindCalls(t *testing.T) {
 	auditOf(binaries, t, plan{30 * time.Minute, 4, 8, 0, seedOr(1140)}, func(s *stage) {
 		for range 6 {
@@ -129,7 +129,7 @@ func TestAuditBlindCalls(t *testing.T) {
 			}
 		}
 		for i, d := range []time.Duration{3, 7, 9, 12, 40, 6, 8, 11, 14} {
-			silence(3-i%2, d*sec)
+			silence(len(stunFaults)-i%2, d*sec)
 			time.Sleep(s.upTo(4 * sec))
 		}
 		s.keepHome("D62 an outage of STUN costs no voucher", users, h)
