@@ -8,4 +8,6 @@
 
 A fix must have such connections made from outside, as by a sibling. That adds a round trip which a client can time, and a lone portal has no sibling. It was not built.
 
+Two more were reasoned later. A sibling could find once whether a closed port refuses from outside, and the exit do the same. But a machine with no firewall nearly always has SSH open, which would still show. To connect to open ports too would expose any that a firewall shuts singly. And the portal's unit could add the firewall's rule itself, as root, but that could lock an operator out.
+
 **Test.** `TestTheIngressRefusesAsItsNeighboursDo`, which is marked.
