@@ -69,6 +69,8 @@ const (
 	KindSTUN        Kind = 80
 	KindParcel      Kind = 92
 	KindReadmit     Kind = 93
+	KindCouncilKeys Kind = 70
+	KindHomeKey     Kind = 71
 	KindTicket      Kind = 64
 	KindShortMove   Kind = 65 // only under a ticket
 
