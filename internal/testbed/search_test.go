@@ -42,6 +42,18 @@ func TestARelayThatDiesWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
 	})
 }
 
+// Bug 4651.
+func TestARelayThatDiesWithItsPortalIsReplacedThoughTheCouncilRestarts(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		p := w.People[0]
+		testbed.Servers{w.FirstPortal(p.Relay()), p.Relay()}.Kill()
+		w.Members.Restart()
+		p.AwaitNewConnection(timing.Minute)
+		w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
+	})
+}
+
 // Bug 463.
 func TestARelayThatLosesPowerWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
 	t.Parallel()

@@ -11,7 +11,7 @@ Models that had not written the code tested 259a0610, and read its journal and m
 | 4603 | A lookup has three rounds, each begun at one gateway | Ask for the missing replicas through every gateway |
 | 4604 | A node asks again after a tenth of the time that it has waited | Let "no shard for that epoch" hurry it |
 | 4253 | An answer is allowed a second for each 4 KiB that is unacknowledged | Call the lifeline at the usual time, and keep the allowance only for evidence |
-| 4651 to 4655 | Trials failed in one or two runs of two or three. None was traced | |
+| 4652 to 4655 | Trials failed in one or two runs of two or three. None was traced | |
 
 4600 and 4602 are [fixed](4602-grants-dropped-for-nobody.md).
 

@@ -817,3 +817,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
 - [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
 - [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.
+- [4651](4651-escrows-were-lost-in-a-restart.md) Escrows were lost when the council restarted.

@@ -5,9 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/fact"
-	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 )
@@ -23,8 +21,7 @@ type relayInfo struct {
 	fact      *fact.Signed // the newest; it is replaced and never changed
 	factAt    time.Time    // when that came
 
-	escrow      *control.Escrow // for a sibling, should its portal fall silent
-	escrowKey   bls.Key         // of the council's, to which it is sealed
+	escrow      *escrow // for a sibling, should its portal fall silent
 	escrowUntil time.Time
 
 	// Copies of its registrations, so that a client that gets a new relay needs no lookup.
@@ -134,4 +131,17 @@ func (c *relayCache) registrations(match func(record.Grant) bool) [][]byte {
 		c[i].mu.Unlock()
 	}
 	return append(withdrawals, others...)
+}
+
+func (c *relayCache) escrows() (all []escrow) {
+	for i := range c {
+		c[i].mu.Lock()
+		for _, r := range c[i].relays {
+			if r.escrow != nil {
+				all = append(all, *r.escrow)
+			}
+		}
+		c[i].mu.Unlock()
+	}
+	return all
 }

@@ -1,4 +1,4 @@
-// Package relays keeps what a member knows of each relay only in memory: its portal's facts, its registrations and its escrow.
+// Package relays keeps what a member knows of each relay outside the ledger: its portal's facts, its registrations and its escrow. Only the last is saved.
 //
 // Losing any of it costs time, and no more. It takes a portal's word only on that portal's own relays.
 package relays
@@ -13,7 +13,6 @@ import (
 	"example.com/hopscotch/internal/council/member"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -28,13 +27,14 @@ type Known struct {
 	following atomic.Pointer[following]
 	homeNews  [1 << 16]host.Notifier // see newsOf
 	// Told is called, perhaps with the state locked, when a home's relay has changed or registered, or there is a fact about it.
-	Told func(home uint64)
-	used member.Outbox[state.Seat]
+	Told    func(home uint64)
+	used    member.Outbox[state.Seat]
+	unsaved chan struct{} // wakes KeepEscrows
 }
 
 // New returns one that knows nothing yet.
 func New(core *member.Core) *Known {
-	return &Known{Core: core, used: make(member.Outbox[state.Seat], member.OutboxSize)}
+	return &Known{Core: core, used: make(member.Outbox[state.Seat], member.OutboxSize), unsaved: make(chan struct{}, 1)}
 }
 
 // Applied is told of each block's effects, and of nil after a whole state has been loaded.
@@ -92,12 +92,6 @@ func later(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-// Escrow returns what a relay's portal has left for it, if anything, the key that opens that, and whether clients have asked about it lately.
-func (k *Known) Escrow(relay record.Key) (_ *control.Escrow, key bls.Key, asked bool) {
-	info := k.relays.get(relay)
-	return info.escrow, info.escrowKey, time.Since(info.askedAt) <= timing.WatchLife
 }
 
 // Registrations returns those whose grants match. Withdrawals come first, since no relay will send them again.
@@ -177,16 +171,6 @@ func (k *Known) KeepRegistration(r *record.Registration, raw []byte) {
 		k.notifyHomes(s, r.Grant.Relay)
 		if seat, unused := s.UnusedSeat(r.Grant); unused {
 			k.used.Add(seat)
-		}
-	})
-}
-
-// KeepEscrow keeps what a portal leaves for one of its own relays, sealed to one of the council's keys.
-func (k *Known) KeepEscrow(portal record.Key, e *control.Escrow, key bls.Key) {
-	k.View(func(s *state.State) {
-		if set := s.Seating().Settings(); s.Seating().PortalOf(e.Relay) == portal {
-			orphaned := time.Now().Add(time.Duration(set.Orphan+1) * set.Epoch)
-			k.relays.update(e.Relay, func(r *relayInfo) { r.escrow, r.escrowKey, r.escrowUntil = e, key, orphaned })
 		}
 	})
 }

@@ -1,0 +1,15 @@
+# 4651: Escrows were lost when the council restarted
+
+**Found by** the trial `dead-portal-split`, which broke `recovery` 18 times in each of three runs.
+
+**How it showed.** A portal died, and some of its relays 5 s later, while the council was split. Their people still had no relay after two minutes.
+
+**Cause.** A sibling can search for such a relay only with its escrow ([463](463-a-sibling-searches.md)), which members kept in memory. In the trial all of them restart before the search has ended. Only the dead portal could have given the escrows again.
+
+**Fix.** Each member saves its escrows in one file when they change. A search also begins its count again, and no longer gives up for 15 s, when the searcher has been paused.
+
+**Not built.** Keeping them in the ledger, which would add 14 MB to every snapshot and an entry for each. They need no agreement.
+
+**Cost.** By count, 17 MB at a member of a network with 30,000 relays in service, written at most every five minutes.
+
+**Test.** `TestARelayThatDiesWithItsPortalIsReplacedThoughTheCouncilRestarts`.
