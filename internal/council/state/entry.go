@@ -22,6 +22,7 @@ type Entry struct {
 	Bundle       []message.ShortMove
 	Revoked      *RevokedReport
 	Readmission  *message.Readmission
+	Fronts       *record.Fronts
 }
 
 // MaxBundle is the most moves in one entry.
@@ -36,6 +37,7 @@ const (
 	holdsLaterReport
 	holdsRevoked
 	holdsReadmission
+	holdsFronts
 )
 
 func (e *Entry) holds() uint8 {
@@ -52,6 +54,8 @@ func (e *Entry) holds() uint8 {
 		return holdsRevoked
 	case e.Readmission != nil:
 		return holdsReadmission
+	case e.Fronts != nil:
+		return holdsFronts
 	}
 	return holdsOther
 }
@@ -62,7 +66,7 @@ func (e *Entry) isNew() bool { return e.holds() > holdsReport }
 func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
 	holds := e.holds()
-	wire.Enum(c, &holds, holdsReadmission)
+	wire.Enum(c, &holds, holdsFronts)
 	switch holds {
 	case holdsReport:
 		codeField(c, &e.MemberReport)
@@ -81,6 +85,9 @@ func (e *Entry) Code(c *wire.Codec) {
 		return
 	case holdsReadmission:
 		codeField(c, &e.Readmission)
+		return
+	case holdsFronts:
+		codeField(c, &e.Fronts)
 		return
 	case holdsBundle:
 		wire.List(c, &e.Bundle, MaxBundle)
@@ -147,6 +154,8 @@ func Verify(n *record.Network, raw []byte) error {
 		return e.Revoked.verify(n)
 	case e.Readmission != nil:
 		return e.Readmission.Verify(n)
+	case e.Fronts != nil:
+		return verifyFronts(n, e.Fronts)
 	case e.PassRequest != nil:
 		return e.PassRequest.Verify(n.ID())
 	case e.Pledge != nil: // whether its signer is in the amendment depends on the state, so Apply checks that
