@@ -798,6 +798,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
 - [2423](2423-longer-penalties.md) Penalties that outlast a term, or that any attempt renews (narrowed).
 - [3522](3522-guards-that-take-turns.md) Two guards could hold every urgent request (narrowed).
+- [5451](5451-a-full-shard-never-caught-up.md) A full shard never caught up after a restart.
 - [4398](4398-idle-polls.md) An idle user's polls spent their share of the lifeline.
 - [5141](5141-a-burst-of-resets.md) A burst of resets cost a connection.
 - [4201](4201-a-lookups-thirty-seconds.md) A lookup's steps each had their own time, and reached few gateways (4603); nodes were late for a directory (4604), or forgot that they had caught up (4601).

@@ -158,3 +158,84 @@ func TestPeersSettleThoughOnlyOneHasDroppedEndedLeases(t *testing.T) {
 		t.Errorf("it holds %d records again, and there were %d exchanges after 40 s", held, exchanges)
 	}
 }
+
+// Bug 5451. Each has taken other relays into its last places, and one has missed a withdrawal.
+func TestAFullShardCatchesUpAfterARestartUnlessTheDiskWasLost(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	const own = 100
+	c, verified := newCrowd(), map[record.Hash]*record.Entry{}
+	verify := func(n *record.Network, raw []byte) (e *record.Entry, err error) {
+		if e = verified[record.Digest(raw)]; e == nil {
+			e, err = record.VerifyRegistration(n, raw)
+			verified[record.Digest(raw)] = e
+		}
+		return e, err
+	}
+	nodes := map[record.Key]*replica.Replica{}
+	start := func(i int) *replica.Replica {
+		node := replica.New(c.Network, c.shard.Replicas()[i].Key, verify)
+		nodes[c.shard.Replicas()[i].Key] = node
+		return node
+	}
+	var all []*replica.Replica
+	for i := range c.shard.Majority() + 1 {
+		all = append(all, start(i))
+		all[i].FirstRun()
+		all[i].AddShard(c.shard, c.now)
+	}
+	saved, live := c.lease()
+	_, leaver := c.lease()
+	shared := [][]byte{live.Sign(c.ID(), crowdsRelay), leaver.Sign(c.ID(), crowdsRelay)}
+	for len(shared) < places-own {
+		_, r := c.lease()
+		shared = append(shared, r.Sign(c.ID(), crowdsRelay))
+	}
+	leaver.Sequence, leaver.Sealed, leaver.Expires = leaver.Sequence+1, nil, c.Params().End(1)
+	for i, node := range all {
+		node.TakeCopies(shared, c.now)
+		c.fill(t, node)
+		if i > 0 {
+			c.offer(node, leaver)
+		}
+		node.Mend(c.now)
+	}
+
+	lost := len(all) - 1
+	for i, before := range all {
+		disk := before.Unsaved()
+		all[i] = start(i)
+		all[i].AddShard(c.shard, c.now)
+		if i != lost {
+			all[i].Restore(disk.Items, c.now)
+			all[i].KeptDisk(disk.Intact)
+		}
+	}
+	for range 30 {
+		c.pass(time.Second)
+		for from, node := range nodes {
+			due, _ := node.Due(c.now)
+			for _, x := range due {
+				for more := true; more; {
+					reply := message.Later(time.Second, "it is down")
+					if peer := nodes[x.To.Key]; peer != nil {
+						reply = peer.Sync(from, x.Request, c.now)
+					}
+					more = node.Continue(x, reply, nil, c.now)
+				}
+			}
+			if disk := node.Unsaved(); disk != nil {
+				node.Wrote(disk, nil)
+			}
+		}
+	}
+	for i, node := range all {
+		if answers := c.listed(node, saved) == 1; answers == (i == lost) {
+			t.Errorf("replica %d answers: %v", i, answers)
+		}
+	}
+	var stored message.Stored
+	if reply, _ := all[0].Store(&message.Store{Registration: shared[1]}, c.now); reply.Decode(&stored) != nil || stored.Newer == nil {
+		t.Error("it has not fetched the withdrawal")
+	}
+}

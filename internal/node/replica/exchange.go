@@ -138,11 +138,13 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	for i := 0; err == nil && i < len(got.Records); i++ {
 		err = r.copyIn(got.Records[i], elsewhere, now)
 	}
-	if err == errNoPrivateRoom && len(x.store.entries)+len(x.store.notices) > len(x.Request.Summaries) {
+	// An intact disk has all that the node has acknowledged, so it can do without what it has no room for.
+	noRoom := err == errNoPrivateRoom || err == errFull && r.intact.covers(x.store)
+	if noRoom && len(x.store.entries)+len(x.store.notices) > len(x.Request.Summaries) {
 		x.ask() // What it has taken in since it asked may be superseded by the rest of this batch.
 		return true
-	} else if err == errNoPrivateRoom {
-		err = nil // All else came first, so only private relays that it does not hold are lacking.
+	} else if noRoom {
+		err = nil // All else came first, so only relays that it does not hold are lacking.
 	} else if err == nil && len(got.Records) == syncBatch {
 		// Go on only if the batch had news, or a peer could send old records for ever.
 		if x.store.version != x.version {
@@ -166,6 +168,8 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	p.intact = p.intact || p.sure || !got.Lost
 	if r.weigh(x.store); !p.sure {
 		p.retryAt = now.Up + askAgain
+	} else if noRoom { // Each will go on finding the other ahead.
+		p.retryAt = now.Up + maxBackoff
 	}
 	return false
 }

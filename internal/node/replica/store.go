@@ -123,11 +123,11 @@ func (s *store) summaries() []Summary {
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
-// Private relays that are new to the asker come last, since it may have no room for them, and the largest operator's last of all.
+// Relays that are new to the asker come last, since it may have no room for them: the public, and then the private, with the largest operator's last of all.
 // It is sent no more notices than it has room for, and nothing that it may have swept.
 func (s *store) newerThan(p record.Params, q *Sync) (records [][]byte) {
 	listed := q.Summaries
-	var private []entry
+	var public, private []entry
 	room := maxSlots
 	theirs := make(map[Slot]Summary, len(listed))
 	for _, summary := range listed {
@@ -147,14 +147,16 @@ func (s *store) newerThan(p record.Params, q *Sync) (records [][]byte) {
 			if known || room >= 0 {
 				records = append(records, n.raw)
 			}
-		} else if e := s.entries[mine.Slot]; e.Grant().Private() && !known {
-			private = append(private, e)
-		} else if known || !spentBy(p, e.Entry, q.Swept) {
+		} else if e := s.entries[mine.Slot]; known {
 			records = append(records, e.Bytes())
+		} else if e.Grant().Private() {
+			private = append(private, e)
+		} else if !spentBy(p, e.Entry, q.Swept) {
+			public = append(public, e)
 		}
 	}
 	slices.SortStableFunc(private, func(a, b entry) int { return s.ofOperator[a.Grant().Operator] - s.ofOperator[b.Grant().Operator] })
-	for _, e := range private {
+	for _, e := range append(public, private...) {
 		records = append(records, e.Bytes())
 	}
 	return records[:min(len(records), syncBatch)]
