@@ -14,7 +14,7 @@ The wallet keeps the latest. On such a network the client checks in at each refr
 The ledger takes a receipt if all of these hold. Otherwise nothing changes, and the person pays a puzzle when their relay fails, as before.
 
 1. The council has one member, who signed it, and follows revision 5's rules.
-2. No identity has that key or its negative, and the receipt is too young for the state to have forgotten one: the test that vouchers pass.
+2. No identity has that key or its negative, unless it is in a restored home that has no relay, and so will never get one. And the receipt is too young for the state to have forgotten one: the test that vouchers pass.
 3. That relay is enrolled and alive. For 4 minutes after a restore the client is told to wait for that, and does not pay.
 
 The identity then joins its old home, if the state has that and this relay serves it. Otherwise it joins a closed home on that relay, which is made for those who show the same old home and relay.
@@ -44,6 +44,7 @@ That has a **new ID, secret and key**, and is marked as restored, so it gets no 
 - The first draft put a keyed hash of the relay's address in the receipt. A relay that moves gets a new key, so that was deleted.
 - A receipt was renewed only at a refresh, so for up to two hours after a successor it named a dead relay, and its holder paid. The client now asks as soon as it is on another relay.
 - One whose relay came back while it was being told to wait stopped asking, and stayed unknown until its next refresh. It now checks in whenever it learns of a new era.
+- The first rule took only unknown identities. But whoever the backup has loses their relay too, if it is over three days old, or their home has had a successor since. They now leave that home as the others come back, and likewise only for a relay that they knew.
 - A member that had just restarted gave none, since it went by the registrations in its memory. It now goes by the ledger too.
 
 ## Cost

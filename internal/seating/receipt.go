@@ -30,10 +30,21 @@ func (c Receipt) salt() HomeID {
 	return HomeID(binary.BigEndian.Uint32(sum[:]) >> 8)
 }
 
+// hasLost reports whether the state has lost a receipt's identity, and not just forgotten it, or has that in a home which can have no other relay.
+func (s *State) hasLost(c Receipt) bool {
+	mayBeForgotten, old := c.Epoch > s.epoch+1 || s.Age(c.Epoch) >= s.set.Spent-1, s.homeLeft(c.Identity)
+	return s.rules >= Revision5Rules && !mayBeForgotten && (!s.Spent(c.Identity) || old != nil && old.restored && !old.served())
+}
+
+// AwaitsRelay reports whether a receipt may be of use once its relay has enrolled, or come back.
+func (s *State) AwaitsRelay(c Receipt) bool {
+	r := s.relays.get(c.Relay)
+	return s.hasLost(c) && (r == nil || r.absence != present)
+}
+
 // placeFor returns a receipt's relay, and its home there unless that has yet to be made. The relay is nil if the receipt is of no use.
 func (s *State) placeFor(c Receipt) (*relay, *home) {
-	mayBeForgotten := c.Epoch > s.epoch+1 || s.Age(c.Epoch) >= s.set.Spent-1
-	if s.rules < Revision5Rules || mayBeForgotten || s.Spent(c.Identity) || c.Lane >= lanes || !s.canRemember(rungOfLane(c.Lane)) {
+	if !s.hasLost(c) || c.Lane >= lanes || !s.canRemember(rungOfLane(c.Lane)) {
 		return nil, nil
 	}
 	r := s.relays.get(c.Relay)
@@ -61,7 +72,7 @@ func (s *State) MayReadmit(c Receipt) bool {
 	return r != nil
 }
 
-// Readmit gives an identity that the state has lost a home on the relay that it knew, and reports whether it could.
+// Readmit gives an identity a home on the relay that it knew, if the state has lost the identity or its home's relay. It reports whether it could.
 //
 // A lost home is not made again under its own ID: others have its key who may never have known this relay, and
 // its seats may have been given since. The one that stands in for it waits for a successor as any restored home does.
@@ -76,6 +87,9 @@ func (s *State) Readmit(c Receipt) bool {
 		s.homes.add(h.id, h)
 		s.addRelay(h, r)
 		h.restored = true
+	}
+	if old := s.homeLeft(c.Identity); old != nil {
+		s.drop(old, s.identities.Edit(shorten(c.Identity)))
 	}
 	s.join(h, c.Identity)
 	return true

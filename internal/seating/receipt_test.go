@@ -60,6 +60,33 @@ func TestAReceiptGivesOnlyTheRelayThatItNames(t *testing.T) {
 	}
 }
 
+// The backup has the identity. But its home has had a successor since, or all the backup's seats have run out.
+func TestAReceiptGivesARelayBackToSomeoneWhoIsKnown(t *testing.T) {
+	for name, since := range map[string]func(*network, HomeID) *RelayStatus{
+		"a successor": func(n *network, home HomeID) *RelayStatus { return new(n.kill(home)) },
+		"a week":      func(n *network, _ HomeID) *RelayStatus { n.pass(28 * testEpoch); return nil },
+	} {
+		lost, who := found(t, 40, 1000), key('i', 0)
+		backup := lost.Snapshot()
+		dead := since(lost, lost.homeOf(who))
+		c, n := lost.receipt(who), lost.lostSince(backup)
+		if dead != nil {
+			if n.Readmit(c) {
+				t.Error("it leaves a home that is served")
+			}
+			n.must(n.Gone(dead.Key, dead.Portal, true))
+		}
+		users := n.Counts().Users
+		if !n.Readmit(c) || n.Readmit(c) {
+			t.Fatalf("after %s the receipt does not work exactly once", name)
+		}
+		if r, _ := n.relayOf(n.homeOf(who)); r.Key != c.Relay || n.Counts().Users != users {
+			t.Errorf("after %s it has another relay, or counts twice", name)
+		}
+		n.must(n.from(n.Snapshot()).audit())
+	}
+}
+
 func TestAHomeThatStandsInForALostOneWaitsForTheLostGrants(t *testing.T) {
 	lost := found(t, 40, 0)
 	backup := lost.Snapshot()

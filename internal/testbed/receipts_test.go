@@ -75,6 +75,30 @@ func TestALoneServerThatIsLostGivesPeopleTheirHomesBack(t *testing.T) {
 	})
 }
 
+// Bug 4350. The backup has the person, with a relay that has died since.
+func TestALoneServerThatIsLostGivesAHomeItsSuccessorBack(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, loneServer, func(w *testbed.World) {
+		backup, p := w.Members[0].BackUp(), w.People[0]
+		w.Await("the member is back", time.Minute, func() bool { return w.Members[0].Health() == "ok" })
+		expectSuccessor(w, p)
+		time.Sleep(10 * time.Second)
+		cost, relay := w.Cost(), p.Wallet().Relays[0].Key
+		p.Close()
+		loseLoneServer(w, backup)
+		time.Sleep(10 * time.Minute) // Its portal has missed the dead one by then.
+		before := homeOf(p)
+		p.Open()
+		w.Await("it has a home that is served", 2*time.Minute, func() bool { return homeOf(p) != before && p.Wallet().Identity.Receipt.Home == homeOf(p).ID })
+		p.AwaitRelay(time.Minute)
+		if now := w.Cost(); now.Payments != cost.Payments || now.Revealed != cost.Revealed || p.Wallet().Identity.Receipt.Relay != relay {
+			t.Errorf("it cost %+v, and then %+v", cost, now)
+		}
+		expectHomesBack(w, p)
+	})
+}
+
 // Bug 4350. The relay enrolled after the backup, and reaches the new server only after its user has.
 func TestAReceiptWaitsForARelayThatHasYetToEnrolAgain(t *testing.T) {
 	tier.Slow(t)

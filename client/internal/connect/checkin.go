@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message"
 )
 
 // checkInIsDue reports whether a refresh should check in. A lone member may lose its disk at any time, so each one does, for a new receipt.
@@ -30,8 +31,8 @@ func (c *Client) keepReceipt() {
 		return w.Identity.Receipt == nil || w.Identity.Receipt.Relay != w.Relays[0].Key || era != c.servers.Network().Roster().Era
 	}
 	for wait := time.Second; c.await(c.ctx, outdated) == nil && host.Sleep(c.ctx, wait); {
-		present := c.servers.Network().Roster().Era
-		if _, err := c.checkIn(c.ctx, c.snapshot().Identity); err == nil {
+		had, present := c.snapshot().Identity, c.servers.Network().Roster().Era
+		if id, _ := c.checkIn(c.ctx, had); id.Receipt != had.Receipt {
 			era = present
 		}
 		c.update(func() {
@@ -42,10 +43,11 @@ func (c *Client) keepReceipt() {
 	}
 }
 
-// checkIn returns an identity as the council now has it. If the council had lost it, its receipt may have got it another home, on the same relay.
+// checkIn returns an identity as the council now has it. If the council had lost it or its relay, its receipt may have got it another home, on the same relay.
 func (c *Client) checkIn(ctx context.Context, id *wallet.Identity) (*wallet.Identity, error) {
 	answer, err := c.requestHome(ctx, discover.HomeRequest{Identity: id})
-	if errors.Is(err, discover.ErrUnknown) && id.Receipt != nil {
+	unserved := err == nil && answer.Identity.Receipt == nil && c.councilIsLone()
+	if id.Receipt != nil && (unserved || errors.Is(err, discover.ErrUnknown)) {
 		if err = c.servers.Readmit(ctx, id); err == nil {
 			answer, err = c.requestHome(ctx, discover.HomeRequest{Identity: id})
 		}
@@ -63,15 +65,17 @@ func (c *Client) checkIn(ctx context.Context, id *wallet.Identity) (*wallet.Iden
 	return answer.Identity, nil
 }
 
-// askStanding puts a question to the council. It takes Unknown for an answer only if the identity's receipt is of no use.
+// askStanding puts a question to the council. Before it takes an answer on which the client would pay, it shows its receipt.
 func (c *Client) askStanding(ctx context.Context, q discover.Question) (discover.Standing, error) {
 	s, err := c.servers.AskStanding(ctx, q)
-	if !errors.Is(err, discover.ErrUnknown) || q.Identity.Receipt == nil {
+	forsaken := errors.Is(err, discover.ErrUnknown) || err == nil && s.Prospect == message.NoneWillCome && !s.Left
+	if !forsaken || q.Identity.Receipt == nil || !c.councilIsLone() {
 		return s, err
 	}
-	if q.Identity, err = c.checkIn(ctx, q.Identity); err != nil {
-		return s, err
+	id, failed := c.checkIn(ctx, q.Identity)
+	if failed != nil || err == nil && id.Home == q.Identity.Home {
+		return s, failed
 	}
-	q.Tickets = nil
+	q.Identity, q.Tickets = id, nil
 	return c.servers.AskStanding(ctx, q)
 }

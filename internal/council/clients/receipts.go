@@ -40,22 +40,20 @@ func (d *Desk) Readmit(ctx context.Context, req *message.RawRequest) message.Rep
 	if q.Verify(d.Agreed()) != nil {
 		return unknownIdentity()
 	}
-	var may, relayIsUp bool
-	d.View(func(s *state.State) {
-		relay, enrolled := s.Seating().Relay(q.Receipt.Relay)
-		may, relayIsUp = s.MayReadmit(&q.Receipt), enrolled && relay.State != seating.Gone
-	})
+	var may, early bool
+	d.View(func(s *state.State) { may, early = s.MayReadmit(&q.Receipt), s.AwaitsRelay(&q.Receipt) })
+	if early && time.Since(*d.loadedAt.Load()) < timing.SilenceBound {
+		return message.Later(timing.Settle, "the council has just been restored, and has not heard of that relay yet")
+	}
 	if may {
 		if _, err := d.Decide(ctx, &state.Entry{Readmission: q}); err != nil {
 			return d.Failed(err)
 		}
 	}
-	if home, known := d.homeOf(q.Receipt.Identity); known {
-		d.relays.AwaitRegistration(ctx, home.ID)
-		return message.Answer(nil)
+	home, known := d.homeOf(q.Receipt.Identity)
+	if !known {
+		return unknownIdentity()
 	}
-	if !relayIsUp && time.Since(*d.loadedAt.Load()) < timing.SilenceBound {
-		return message.Later(timing.Settle, "the council has just been restored, and has not heard of that relay yet")
-	}
-	return unknownIdentity()
+	d.relays.AwaitRegistration(ctx, home.ID)
+	return message.Answer(nil)
 }

@@ -20,6 +20,11 @@ func (s *State) MayReadmit(r *message.HomeReceipt) bool {
 	return s.seating.MayReadmit(seatingReceipt(r))
 }
 
+// AwaitsRelay reports whether it might, if only its relay were there.
+func (s *State) AwaitsRelay(r *message.HomeReceipt) bool {
+	return s.seating.AwaitsRelay(seatingReceipt(r))
+}
+
 func (s *State) applyReceipt(r *message.HomeReceipt, effects *Effects) Outcome {
 	if !s.seating.Readmit(seatingReceipt(r)) {
 		return Outcome{Refused: true}
