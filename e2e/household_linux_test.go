@@ -443,3 +443,34 @@ type dialerIn namespace
 func (d dialerIn) Dial(network, addr string) (net.Conn, error) {
 	return namespace(d).dial(net.Dialer{}, network, addr)
 }
+
+// Bug 4403. Packets have been lost just before, so the first resets are not at the byte that the phone expects.
+func TestEveryDownloadOfARemovedPhoneIsReset(t *testing.T) {
+	tier.Timed(t)
+	h := newConnectedHome(t)
+	p := h.addPhone("phone")
+	h.addPhone("other")
+	var downloads []func(int) error
+	for range 10 {
+		downloads = append(downloads, p.download(1e9))
+	}
+	ended := make(chan bool, len(downloads))
+	for _, next := range downloads {
+		go func() {
+			for next(1e5) == nil {
+			}
+			ended <- true
+		}()
+	}
+	h.shell(p.inside, `nft 'table inet lossy { chain in { type filter hook input priority 0; iifname "home" meta length > 200 drop; }; }'`)
+	time.Sleep(time.Second)
+	h.household("remove", "phone")
+	for i := range downloads {
+		select {
+		case <-ended:
+		case <-time.After(10 * time.Second):
+			t.Errorf("%d downloads have not been told", len(downloads)-i)
+			return
+		}
+	}
+}

@@ -115,8 +115,8 @@ func (d *Stack) inject(view *buffer.View) {
 	d.link.InjectInbound(protocol, copied)
 }
 
-// reset ends every connection, and lets no other begin.
-func (d *Stack) reset() {
+// Reset ends every connection, and lets no other begin. Until Close, the stack answers each segment with another reset.
+func (d *Stack) Reset() {
 	d.cancel()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -125,7 +125,7 @@ func (d *Stack) reset() {
 
 // Close resets every connection, and waits for their streams to end. No call of Deliver may be under way, or follow.
 func (d *Stack) Close() {
-	d.reset()
+	d.Reset()
 	// A task that had begun may yet start a handshake. That lasts two minutes, and can be ended only from here.
 	ending, ended := context.WithCancel(context.Background())
 	go func() {

@@ -40,7 +40,7 @@ func Serve(ctx context.Context, tun TUN, cfg Config) error {
 		tun.Close()
 		return fmt.Errorf("the TUN interface failed: %w", err)
 	case <-ctx.Done():
-		d.reset() // while the resets can still be delivered
+		d.Reset() // while the resets can still be delivered
 		tun.Close()
 		<-failed
 		return nil

@@ -22,7 +22,7 @@ func (d *Stack) acceptUDP(id stack.TransportEndpointID, packet *stack.PacketBuff
 	target, protocol, datagram := targetOf(id), packet.NetworkProtocolNumber, packet.Data().AsRange().ToSlice()
 	reply := func(answer []byte) { d.sendUDP(protocol, id, answer) }
 	switch {
-	case len(datagram) == 0 || len(datagram) > tunnel.MaxDatagram:
+	case d.ctx.Err() != nil, len(datagram) == 0 || len(datagram) > tunnel.MaxDatagram:
 	case target.Port() == dhcpServer || target.Port() == dhcp6Server:
 	case d.isNameServer(target):
 		d.answerOverUDP(datagram, reply)

@@ -24,6 +24,8 @@ const (
 	mtu = 1420
 	// batch is how many packets pass together. It holds the stack's largest segment.
 	batch = 32
+	// parting is how long a device that is cut off is still answered with resets. One that has missed a packet asks for a second.
+	parting = 250 * time.Millisecond
 )
 
 // A hub is one WireGuard interface, with a member for each device. Only its House calls it, but for the methods of [tun.Device].
@@ -60,13 +62,22 @@ func newHub(private key, port uint16, cfg Config, networks *survey, places *plac
 
 // carry starts and stops members, so that there is one for each of these.
 func (h *hub) carry(devices []entry) (err error) {
-	for public, m := range maps.Clone(h.members) {
-		if !slices.ContainsFunc(devices, func(e entry) bool { return e.Key == public }) {
-			h.route(public, nil)
-			m.close()
-			h.tray.drain() // Its resets tell its apps at once.
-			h.wireguard.RemovePeer(wireguard.NoisePublicKey(public))
+	leaving, wait := maps.Clone(h.members), time.Duration(0)
+	for _, e := range devices {
+		delete(leaving, e.Key)
+	}
+	for _, m := range leaving {
+		if m.connections.Load() > 0 {
+			wait = parting
 		}
+		m.stack.Reset()
+	}
+	time.Sleep(wait)
+	for public, m := range leaving {
+		h.route(public, nil)
+		m.close()
+		h.tray.drain() // Its resets tell its apps at once.
+		h.wireguard.RemovePeer(wireguard.NoisePublicKey(public))
 	}
 	for _, e := range devices {
 		if h.members[e.Key] == nil {

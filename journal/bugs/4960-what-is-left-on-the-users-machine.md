@@ -17,6 +17,8 @@ These were thought through by the model that mended the rest. No fix was built f
 
 **4383.** A page cannot see a lookup, so the first page would need a resolver of ours, which the browser does not use. The mail program is stopped on Linux ([4102](4102-the-browser-left-its-cache.md)). The rest needs macOS or Windows to try.
 
-**4385.** The metrics know a monitor only by its address. A secret for each monitor would end that, and change every operator's Prometheus.
+**4385** has since been [fixed](4378-four-holes-on-the-users-machine.md).
 
-**4403.** A reset is believed only at the very next byte, so a phone with packets in flight asks for another, and has been removed by then. Answering would keep its key alive for longer. The shares would need the lifeline to count for each device.
+**4403.** The shares would need the lifeline to count for each device.
+
+Its first part has since been fixed. A reset is believed only at the very next byte, so a phone that had missed a packet asked for another, and had been removed by then. With real WireGuard, 9 of 10 downloads were not told. The stack now goes on answering with resets for 250 ms, and carries nothing meanwhile. That is what a removal or a stop now costs, if the device has connections. The test is `TestEveryDownloadOfARemovedPhoneIsReset`.
