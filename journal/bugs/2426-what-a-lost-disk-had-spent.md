@@ -15,3 +15,7 @@
 | Take the day's budget and every allowance as spent | It shuts out people who have no relay, for up to the life of a pass, to save the operator at most one day's budget and one allowance for each pass |
 | A second copy outside `data`, as relays keep | The disk that is lost has both |
 | Leave the counts with the portals | It would do. But there are up to four million, it needs a new message, and it tells portals what each pass has used |
+
+**4404 is open too,** and was only thought through. A relay takes no count of a month that its own clock has left, or a portal could say that it was still January and rest it for a month. It could hold such a count only while it is told that month. But a resting relay asks nobody the date, so it would also need a second source of that, such as its nodes.
+
+**Tests.** `TestALostDiskRenewsNoAllowance` and `TestARelayWithAFastClockTakesItsCountBack` are marked.
