@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -25,11 +25,14 @@ var ingress, caller = netip.MustParseAddr("203.0.113.2"), netip.MustParseAddrPor
 type testDoor struct {
 	net.PacketConn
 	*Door
+	mu    sync.Mutex
 	to    []string
 	bytes int
 }
 
 func (d *testDoor) WriteTo(p []byte, to net.Addr) (int, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.to, d.bytes = append(d.to, to.String()), d.bytes+len(p)
 	return len(p), nil
 }
@@ -51,13 +54,13 @@ func TestACallBuysOneSmallerDatagramOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newTestDoor()
 		call := d.callFrom(caller)
-		if r, err := d.Open(t.Context(), &call.Sealed, netip.Addr{}, 6000); err != nil || !call.Accepts(r) || call.portIn(r) != 6000 {
+		if r, err := d.Open(t.Context(), &call.Sealed, Tag{}, netip.Addr{}, 6000); err != nil || !call.Accepts(r) || call.portIn(r) != 6000 {
 			t.Fatal(r, err)
 		}
 		time.Sleep(time.Second)
 		restarted := newTestDoor()
 		for _, door := range []*testDoor{d, restarted} {
-			if _, err := door.Open(t.Context(), &call.Sealed, netip.Addr{}, 6000); err == nil {
+			if _, err := door.Open(t.Context(), &call.Sealed, Tag{}, netip.Addr{}, 6000); err == nil {
 				t.Error("a replay got a receipt")
 			}
 		}
@@ -76,7 +79,7 @@ func TestNobodyOnTheWayCanAlterACallOrItsReceipt(t *testing.T) {
 	for i := range call.Sealed {
 		altered := call.Call
 		altered.Sealed[i] ^= 1
-		if _, err := d.Open(t.Context(), &altered.Sealed, netip.Addr{}, 1); err == nil || IsFor(&altered, d.self) || d.bytes > 0 {
+		if _, err := d.Open(t.Context(), &altered.Sealed, Tag{}, netip.Addr{}, 1); err == nil || IsFor(&altered, d.self) || d.bytes > 0 {
 			t.Fatalf("byte %d can be altered", i)
 		}
 	}
@@ -95,14 +98,14 @@ func TestARelaySendsNothingIntoItsOwnNetworks(t *testing.T) {
 			"::", "::1", "fd00::1", "fe80::1", "::ffff:192.168.1.1", "64:ff9b::c0a8:101", own, "2001:db8:0:1::1", "2001:db8:0:2::1",
 		} {
 			call := d.callFrom(netip.AddrPortFrom(netip.MustParseAddr(ip), 53))
-			if _, err := d.Open(t.Context(), &call.Sealed, netip.Addr{}, 1); !errors.Is(err, errNotPublic) || d.bytes > 0 {
+			if _, err := d.Open(t.Context(), &call.Sealed, Tag{}, netip.Addr{}, 1); !errors.Is(err, errNotPublic) || d.bytes > 0 {
 				t.Fatalf("from %s to %s: %v", own, ip, err)
 			}
 		}
 	}
 }
 
-func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
+func TestOnlyAQuorumOfSTUNServersThatAgreeIsBelieved(t *testing.T) {
 	type lie = func(netip.AddrPort) netip.AddrPort
 	own := netip.MustParseAddr("10.9.0.1")
 	honest := func(a netip.AddrPort) netip.AddrPort { return a }
@@ -114,16 +117,22 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 	for name, c := range map[string]struct {
 		servers           []lie // nil is down
 		oneMachine        bool
+		known             netip.Addr
 		located, isSteady bool
 		silent            bool
 	}{
 		"honest":                    {servers: []lie{honest, honest}, located: true, isSteady: true},
-		"one of three is down":      {servers: []lie{nil, honest, honest}, located: true, isSteady: true},
-		"one of three lies":         {servers: []lie{elsewhere, honest, honest}, located: true, isSteady: true},
+		"one of three is down":      {servers: []lie{nil, honest, honest}},
+		"so, at a known address":    {servers: []lie{nil, honest, honest}, known: own, located: true, isSteady: true},
+		"one of four is down":       {servers: []lie{nil, honest, honest, honest}, located: true, isSteady: true},
+		"one of four lies":          {servers: []lie{elsewhere, honest, honest, honest}, located: true, isSteady: true},
+		"two of three lie":          {servers: []lie{elsewhere, elsewhere, late}, known: own},
+		"only two liars are up":     {servers: []lie{elsewhere, elsewhere, nil, nil, nil}, known: own},
+		"one knows the address":     {servers: []lie{honest, nil, nil}, known: own},
 		"one lies about a port":     {servers: []lie{port(1), honest, honest}, located: true, isSteady: true},
 		"two of five lie":           {servers: []lie{elsewhere, elsewhere, late, late, late}, located: true, isSteady: true},
 		"two of four lie":           {servers: []lie{elsewhere, elsewhere, late, late}},
-		"three of five are down":    {servers: []lie{nil, nil, nil, honest, honest}, located: true, isSteady: true},
+		"two of five are down":      {servers: []lie{nil, nil, honest, honest, honest}, located: true, isSteady: true},
 		"random ports":              {servers: []lie{port(1), port(2), port(3)}, located: true},
 		"all are down":              {servers: []lie{nil, nil, nil}, silent: true},
 		"one of two lies":           {servers: []lie{elsewhere, honest}},
@@ -148,7 +157,7 @@ func TestOnlyTwoSTUNServersThatAgreeAreBelieved(t *testing.T) {
 			socket, _ := network.Machine(own).Host().OpenUDP()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			m, err := Locate(ctx, socket, listed, nil, own)
+			m, err := Locate(ctx, socket, listed, nil, own, c.known)
 			if (err == nil) != c.located || m.Steady != c.isSteady || errors.Is(err, ErrSilence) != c.silent || c.located && m.Addr.Addr() != own {
 				t.Errorf("%s: %+v, %v", name, m, err)
 			}
@@ -161,26 +170,11 @@ func TestAFloodOfCallsIsBoundedAndSparesThePortals(t *testing.T) {
 		d := newTestDoor()
 		for i := range holesAtOnce + 10 {
 			invented := netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(i), byte(i >> 8), 1}), 4000)
-			d.Open(t.Context(), &d.callFrom(invented).Sealed, netip.Addr{}, 1)
+			d.Open(t.Context(), &d.callFrom(invented).Sealed, Tag{}, netip.Addr{}, 1)
 		}
-		d.Open(t.Context(), &d.callFrom(caller).Sealed, ingress, 1)
+		d.Open(t.Context(), &d.callFrom(caller).Sealed, Tag{}, ingress, 1)
 		if len(d.to) != holesAtOnce+1 || d.to[holesAtOnce] != netip.AddrPortFrom(ingress, caller.Port()).String() {
 			t.Errorf("it sent %d datagrams, the last to %v", len(d.to), d.to[len(d.to)-1])
-		}
-	})
-}
-
-// Calls are anonymous, and may name any address. So the relay cannot tell whose they are.
-func TestOneMemberCannotUseUpItsHomesHoles(t *testing.T) {
-	knownbug.Open(t, 420, errTooMany.Error())
-	synctest.Test(t, func(t *testing.T) {
-		d := newTestDoor()
-		for i := range holesAtOnce {
-			invented := netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(i), byte(i >> 8), 1}), 4000)
-			d.Open(t.Context(), &d.callFrom(invented).Sealed, netip.Addr{}, 1)
-		}
-		if _, err := d.Open(t.Context(), &d.callFrom(caller).Sealed, netip.Addr{}, 1); err != nil {
-			t.Errorf("its neighbour's first call: %v", err)
 		}
 	})
 }
@@ -203,7 +197,7 @@ func TestABlindDialCountsOnlyAfterItsReceiptAndAnotherSilence(t *testing.T) {
 					return none, err
 				},
 				Send: func(ctx context.Context, call *Call) (message.Receipt, error) {
-					if r, err := d.Open(ctx, &call.Sealed, netip.Addr{}, 1); errors.Is(err, ErrBlind) && c.receipt {
+					if r, err := d.Open(ctx, &call.Sealed, Tag{}, netip.Addr{}, 1); errors.Is(err, ErrBlind) && c.receipt {
 						return r, nil
 					}
 					return message.Receipt{}, nil

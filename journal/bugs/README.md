@@ -804,3 +804,12 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
 - [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.
+- [5448](5448-the-puzzles-own-save-failed.md) A home was lost if the puzzle's own save was the first to find the disk full.
+- [5402](5402-no-effort-buys-a-rare-look.md) A censor could aim costly vouchers at a rare look; why 5092 and 4365 stay open.
+- [4602](4602-grants-dropped-for-nobody.md) A relay's grants were dropped though no council could replace it (also 4600).
+- [5440](5440-sent-to-a-failing-relay.md) People were sent to a relay that its portal doubted.
+- [5441](5441-too-starved-to-say-so.md) Relays that were too starved to say so lost their patience; an older relay's word was not answered (5443).
+- [5442](5442-other-homes-deaths.md) Other homes' deaths cost a voucher (open for silent ones).
+- [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
+- [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
+- [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.
