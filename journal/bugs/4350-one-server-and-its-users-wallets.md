@@ -25,6 +25,6 @@ A second model weighed making `standalone` refuse to found a network without `lo
 
 **What did change.** The restore no longer signs this loss unasked ([4151](4151-a-loss-was-signed-unasked.md)), and the bug is listed as lost data.
 
-**Fix.** The receipts were then built: see [5480](../5480-receipts-for-a-lone-server.md). Spares and successors stay limit 2221.
+**Fix.** The receipts were then built: see [5480](../5480-receipts-for-a-lone-server.md). Spares and successors stay limit 2221. So the script that first showed this still fails: it also demands that invitations work, and its clients never come back. In another, on real processes, 16 people joined after the backup, and came back after the restore. Before, the council then knew 8 or fewer, who had paid again. Now it knew all 16, and none had paid. That was one run each, by metrics that are rounded up to 8.
 
 **Test.** `TestALoneServerThatIsLostGivesPeopleTheirHomesBack`, which was marked.

@@ -17,4 +17,6 @@
 
 **Cost.** Every restore that rests on `log-copy` is run twice, the second time with `--vouch`. An operator who vouches wrongly still lets a voucher be spent twice, though [receipts](../5480-receipts-for-a-lone-server.md) bring the homes back.
 
+The two scripts of bug 4151 stop at that refusal, and need the flag added.
+
 **Tests.** `TestALogCopyThatWasGivenUpOutOfReachProvesNothing`. Those that restore from a sound copy now vouch, and the seeded test does so just when the copy is sound and the witnesses are too few.
