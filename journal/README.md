@@ -72,6 +72,7 @@ Read these first.
 - [2900](2900-a-queue-for-a-whole-wave.md) A queue for a whole wave, and applying moves beside consensus.
 - [3251](3251-a-members-garbage.md) Most of a member's garbage in a wave was copies of blocks and answers.
 - [1602](1602-attempts-on-the-councils-open-bugs.md) Attempts on the council's open bugs.
+- [5520](5520-new-keys-for-new-members.md) New shared keys when the members change.
 - [1418](1418-vouchers-age-by-epochs-seen.md) Vouchers age by the epochs that the council has seen.
 - [4880](4880-the-rules-of-revision-5.md) The rules of revision 5, and what they cost in the model.
 
@@ -402,6 +403,7 @@ Read these first.
 - [5280](5280-the-time-that-a-portal-could-not-watch.md) A late portal makes up only for the time that it could not watch, and finds a death in 6 to 7 s and not 32 to 41.
 - [5281](5281-trials-end-when-people-ask.md) A trial ends when its people ask about its relay, since the ledger cannot time it. Prepared homes gained nothing, and are gone.
 - [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
+- [5600](5600-countersigned-fronts.md) The council countersigns fronts, in its ledger. A design without it failed on paper.
 
 ## The whole country
 

@@ -139,7 +139,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	tasks.Go(func() { serveDNS(running) })
 	tasks.Go(func() { reserve.Run(running) })
-	tasks.Go(func() { fronts.Follow(running, cfg.Network, cfg.Host.Dial, cfg.Seed.Signer().Key()) })
+	follower := &fronts.Follower{Network: cfg.Network, Members: own, Dial: cfg.Host.Dial, Reserve: reserve}
+	tasks.Go(func() { follower.Run(running) })
 	tasks.Go(func() { g.watchNodes(running, cfg) })
 	tasks.Go(func() { g.watchShards(running, cfg) })
 	store := releases.Open(cfg.Releases, cfg.Dir, cfg.Log, cfg.Metrics)
@@ -176,6 +177,7 @@ func newGateway(cfg Config, client, own *rpc.Client) *gateway {
 	g.offers = g.mirror.TakeOffers()
 	g.pulses = pulses.New(g.network)
 	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 1<<15))
+	g.forwarder.OnlyReads = true
 	g.calls = switchboard.New(cfg.Network, cfg.Seed.Signer().Key())
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {

@@ -66,7 +66,9 @@ type Gateways struct {
 	// excused is how much of timing.DoorWait the first choice has used up, as of the last crowded request: see [Race.grace].
 	excused   time.Duration
 	crowdedAt time.Time
-	unswept   bool // a slow answer ended the last of them before every gateway had had a turn, so the next goes on with that
+	// heldByGuards is how late those requests have been in all, since one last went to a third gateway.
+	heldByGuards time.Duration
+	unswept      bool // a slow answer ended the last of them before every gateway had had a turn, so the next goes on with that
 }
 
 // Add puts a gateway last.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
@@ -99,9 +98,8 @@ func TestOnlyAGatewayThatHasAcceptedIsExcused(t *testing.T) {
 	}
 }
 
-// Each answers just before a third gateway would be asked, and only when it is the hedge. That wins the allowance back.
+// Each answers just before a third gateway would be asked, and only when it is the hedge. That must not win the allowance back.
 func TestTwoGuardsThatTakeTurnsGainTwoSecondsInAll(t *testing.T) {
-	knownbug.Open(t, 3522, "they held")
 	const prompt, requests, without = 150 * time.Millisecond, 4, usuallyLate + 550*time.Millisecond
 	g, v := sixGateways()
 	var total time.Duration
@@ -112,5 +110,21 @@ func TestTwoGuardsThatTakeTurnsGainTwoSecondsInAll(t *testing.T) {
 	}
 	if total > requests*(without+prompt)+timing.DoorWait {
 		t.Errorf("they held %d requests for %v", requests, total)
+	}
+}
+
+// Each is as late as in a wave, so only a third gateway can show that they are alone in that.
+func TestTwoGuardsThatAreBothLateLoseTheirPlaces(t *testing.T) {
+	const prompt = 150 * time.Millisecond
+	for late := 1250 * time.Millisecond; late < 6*time.Second; late += 250 * time.Millisecond {
+		g, v := sixGateways()
+		var total time.Duration
+		for tries := 0; tries < 100 && g.Order(false)[0].URL != "c"; tries++ {
+			_, took := plead(g, &v, map[string]time.Duration{"a": late, "b": late, "c": prompt})
+			total += took - usuallyLate
+		}
+		if total > maxHeldByGuards+maxAlone+time.Second {
+			t.Errorf("by answering after %v they held requests for %v", late, total)
+		}
 	}
 }

@@ -783,7 +783,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4736](4736-a-home-bought-on-a-failing-disk.md) A move on a read-only disk was lost in a crash.
 - [4760](4760-a-guess-barred-the-only-relays.md) Two blocked relays, a blip of STUN or one stall barred every relay behind NAT (also 4761 and 4764).
 - [4842](4842-a-stalled-connection-cleared-a-lost-look.md) With no lifeline, the blocked connection made a client forget the look that it had just left.
-- [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down (open).
+- [4704](4704-one-wrong-clock-after-a-power-cut.md) After every server reboots, one wrong clock stops a council that has a member down.
 - [4701](4701-a-full-portal-kept-homes.md) The council kept seating the relays of portals that could not save.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095).
 - [5092](5092-sold-tls-again.md) Behind a border that stops TLS, people paid three times for `tls`. A look that is seen to be lost is no longer sold (also 4424). The first voucher is open (also 4365).
@@ -796,14 +796,23 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
+- [2423](2423-longer-penalties.md) Penalties that outlast a term, or that any attempt renews (narrowed).
+- [3522](3522-guards-that-take-turns.md) Two guards could hold every urgent request (narrowed).
+- [4398](4398-idle-polls.md) An idle user's polls spent their share of the lifeline.
+- [5141](5141-a-burst-of-resets.md) A burst of resets cost a connection.
+- [4201](4201-a-lookups-thirty-seconds.md) A lookup's steps each had their own time, and reached few gateways (4603); nodes were late for a directory (4604), or forgot that they had caught up (4601).
 - [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
 - [5131](5131-what-is-left-of-the-restore.md) A gateway's copy counted as sound too early (and 5360); a void trial (5132); full disks at the gateways (4053, open).
 - [4702](4702-a-full-disk-pruned-the-only-copy.md) A full disk pruned a lone server's only copy of its log; and a hung one outlasted its link (4703).
-- [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent (partly open); so does a lifeline its bytes (4405, open).
+- [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent; so does a lifeline its bytes (4405, open).
 - [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.
 - [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
 - [5143](5143-starvation-counted-against-udp.md) Time in which a client was starved counted against its relay on UDP, and four people paid.
+- [1413](1413-the-councils-keys-never-changed.md) The council's keys never changed, so an old disk opened every registration.
+- [1420](1420-a-long-outage-waited-for-operators.md) A network that had been off for over three days waited for its operators.
+- [464](464-five-or-six-members.md) A council of five or six stopped with one member down and one disk lost.
+- [4394](4394-conflicting-votes-filled-the-log.md) A hostile member's conflicting votes filled the log.
 - [5448](5448-the-puzzles-own-save-failed.md) A home was lost if the puzzle's own save was the first to find the disk full.
 - [5402](5402-no-effort-buys-a-rare-look.md) A censor could aim costly vouchers at a rare look; why 5092 and 4365 stay open.
 - [4602](4602-grants-dropped-for-nobody.md) A relay's grants were dropped though no council could replace it (also 4600).
@@ -813,3 +822,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
 - [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
 - [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.
+- [5562](5562-calls-on-a-distant-line.md) A late opener was timed as a round trip, and calls kept to a frozen connection (5563).

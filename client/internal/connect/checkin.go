@@ -58,7 +58,7 @@ func (c *Client) checkIn(ctx context.Context, id *wallet.Identity) (*wallet.Iden
 	answer.Identity.Receipt = cmp.Or(answer.Identity.Receipt, id.Receipt)
 	c.update(func() {
 		if c.wallet.Identity.Seed == id.Seed {
-			c.wallet.Identity = answer.Identity
+			c.wallet.Identity = c.wallet.Identity.Updated(answer.Identity)
 		}
 	})
 	c.wg.Go(c.save)

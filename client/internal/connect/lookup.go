@@ -49,7 +49,7 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 		return discover.Result{}, err
 	}
 	defer leave()
-	start := time.Now()
+	ctx, start := discover.Awaited(ctx), time.Now()
 	var r discover.Result
 	for range 2 {
 		r, err = c.findChecked(ctx, id)
@@ -225,5 +225,18 @@ func (c *Client) refresh() error {
 	c.tunnel.Forget(c.servers.Network().Removed)
 	c.found(id, l.Candidates, l.Majority)
 	c.save()
+	if w := c.snapshot(); !w.Private {
+		_ = c.servers.PrefetchKeys(c.ctx, w.Identity) // There are days in which to try again.
+	}
 	return errors.Join(lookupErr, err)
+}
+
+// keepKey saves another key to the client's home.
+func (c *Client) keepKey(fetched *wallet.Identity) {
+	c.update(func() {
+		if id := c.wallet.Identity; id != nil && id.Home == fetched.Home {
+			c.wallet.Identity = id.WithKey(fetched.Key)
+			c.wg.Go(c.save)
+		}
+	})
 }

@@ -6,8 +6,8 @@
 //
 // There are two layers of retries. A request goes to one gateway, and also to the next
 // if the first is late (package schedule). A query for several servers takes up to three rounds,
-// each a request for the servers that have yet to answer (rounds.go). After that it
-// fails with a [RetryError], and the caller decides whether to try again.
+// each a request for the servers that have yet to answer (rounds.go). A lookup may then try
+// every gateway at once. After that it fails with a [RetryError], and the caller decides whether to try again.
 package discover
 
 import (
@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/gatewaydns"
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
@@ -65,7 +66,10 @@ type Config struct {
 	Openers    []record.Opener         // of the relays that an earlier run knew
 	Experience *gatewayhttp.Experience // may be nil
 	DNS        *gatewaydns.Channel     // may be nil, and needs Experience
+	Linked     []record.Gateway        // the fronts of the user's link
 	Begun      uint32                  // an epoch in which an earlier run heard from the council, or 0
+	// OnKey, if not nil, is given each key that is fetched for an identity's home, to keep it.
+	OnKey func(*wallet.Identity)
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
 }
@@ -83,7 +87,9 @@ type Client struct {
 	unwatched atomic.Pointer[time.Time] // when the last question about a failing relay ended, if it brought no fresh fact
 	moveDelay atomic.Int64              // how long the last answer said that a move would wait, so that it is not sent again meanwhile
 
-	opened atomic.Pointer[[]record.Opener] // of the last relays that were unsealed
+	opened      atomic.Pointer[[]record.Opener] // of the last relays that were unsealed
+	keysChecked atomic.Pointer[keyCheck]
+	onKey       func(*wallet.Identity)
 
 	headers  [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
 	shard    atomic.Pointer[keyspace.Shard]    // the last fetched
@@ -95,9 +101,9 @@ type Client struct {
 
 // New returns a Client, which must be closed. It does not use the network yet.
 func New(cfg Config) *Client {
-	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock}
+	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock, onKey: cfg.OnKey}
 	if c.gateways == nil {
-		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, follow(c.network))
+		c.gateways = newGateways(line.NewMeter(cfg.Host.Dial), cfg, follow(c.network, cfg.Experience, cfg.Linked))
 	}
 	c.opened.Store(new(cfg.Openers))
 	c.gateways.notePassed(c.network.Params().Start(cfg.Begun))
@@ -158,7 +164,7 @@ func (c *Client) header(ctx context.Context, number uint32, t timing) (*keyspace
 	if epoch != nil && epoch.Number() == number && !epoch.Header().Void(c.network) {
 		return epoch, nil
 	}
-	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, t, func(update *message.Update) (err error) {
+	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, false, t, func(update *message.Update) (err error) {
 		if len(update.Headers) == 0 || update.Headers[0].Epoch != number {
 			return errIncomplete
 		}

@@ -1,7 +1,6 @@
 package discover
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -9,8 +8,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/ask/client/saved"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/lookup"
 	"example.com/hopscotch/internal/proto/message"
@@ -58,10 +57,28 @@ func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) 
 	return r, asks
 }
 
+// shouldSweep reports whether the usual rounds have left a lookup short of replicas that another gateway may reach.
+// If they or the gateways were busy, more requests would only add to that.
+func (c *Client) shouldSweep(ctx context.Context, l *epochLookup) bool {
+	unasked, _ := l.tally.Next()
+	short := !l.done() && l.err == nil && l.tally.Lacking() > 0 && len(unasked) >= l.tally.Lacking()
+	return short && !dueOf(ctx).IsZero() && len(c.gateways.urls(false)) > maxRounds
+}
+
+// sweep is nextRound for the one that goes through every gateway.
+func (c *Client) sweep(l *epochLookup) (*round, []int) {
+	r := &round{number: maxRounds, want: l.tally.Lacking(), timing: timing{most: MaxLate}, enough: func() bool { return l.tally.Lacking() <= 0 }}
+	asks, _ := l.tally.Next()
+	for _, i := range asks {
+		r.servers = append(r.servers, l.Shard.Replicas()[i])
+	}
+	return r, asks
+}
+
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
 
-// maxEarly is the longest that a lookup waits for its epoch to begin, rather than being refused.
+// maxEarly is the longest that a lookup waits for its epoch to begin, or a lease to end, rather than being refused.
 const maxEarly = 2 * time.Second
 
 // maxPoll is the longest that a lookup waits for every gateway to tell the time.
@@ -113,7 +130,9 @@ type epochLookup struct {
 	id    *wallet.Identity
 	tally *lookup.Tally // nil without a Shard
 	state lookup.Result
-	err   error // why the replicas could not be asked
+	err   error // why the replicas could not be asked, or a key not be fetched
+
+	lacking *bls.Key // see unseal
 
 	basis
 	gatewayTimes []timebound.Sample // of those that carried its rounds
@@ -244,6 +263,14 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 	if c.distrustRecalled(l) {
 		l = c.askReplicas(ctx, epoch, id, early, b)
 	}
+	// A lease that is just ending may be neither returned nor left out. The replicas are asked again, since it may have been renewed.
+	if lapse := l.state.Lapse; lapse > 0 && lapse <= maxEarly && host.Sleep(ctx, lapse+time.Millisecond) {
+		l = c.askReplicas(ctx, epoch, id, early, b)
+	}
+	if l.lacking != nil {
+		l.id, l.err = c.fetchKey(ctx, id, *l.lacking)
+		l.offer(c, early)
+	}
 	return l
 }
 
@@ -258,8 +285,30 @@ func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Ident
 	ahead := false
 	defer func() { c.ahead.Store(ahead && !l.Majority) }()
 	l.tally = lookup.New(c.network, l.Shard, request.RegionSecret, rand.Perm(len(replicas)))
+	replied := 0
+	ask := func(r *round, asks []int) error {
+		r.request, r.epoch = request, epoch
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
+			if !l.tally.Add(asks[i], reply, time.Sent, time.Received) {
+				return
+			}
+			ahead = ahead || c.clock.Now().Sub(time.At(host.Steady()).Latest) > c.network.Params().Slack()/2
+			if replied++; replied == l.Shard.Majority() {
+				far := time.Received.Sub(time.Sent)-c.Line().RTT() > lookupTimings[maxRounds-2].most
+				c.farReplicas.Store(far || r.enough == nil && r.number >= maxRounds-1)
+			}
+		})
+		// Replicas that were only late get longer in the next round. If the gateways
+		// are busy or out of reach, another round would not help.
+		if !r.delivered {
+			l.err = err
+		}
+		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
+		l.offer(c, early)
+		return err
+	}
 	var began time.Time // the last round
-	for number, replied, silent := 0, 0, false; !l.done() && !silent; number++ {
+	for number, silent := 0, false; !l.done() && !silent; number++ {
 		if number >= maxRounds && !(l.persists(replied) && host.Sleep(ctx, lookup.DefaultHint-time.Since(began))) {
 			break
 		}
@@ -268,29 +317,22 @@ func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Ident
 		if len(asks) == 0 {
 			break
 		}
-		r.request, r.epoch = request, epoch
-		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
-			l.tally.Add(asks[i], reply, time.Sent, time.Received)
-			ahead = ahead || c.clock.Now().Sub(time.At(host.Steady()).Latest) > c.network.Params().Slack()/2
-			if replied++; replied == l.Shard.Majority() {
-				c.farReplicas.Store(number >= maxRounds-1 || time.Received.Sub(time.Sent)-c.Line().RTT() > lookupTimings[maxRounds-2].most)
-			}
-		})
-		// Replicas that were only late get longer in the next round. If the gateways
-		// are busy or out of reach, another round would not help.
-		if !r.delivered {
-			l.err = err
-		}
-		silent = err != nil // Each gateway has waited for as long as any will.
-		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
-		l.evaluate(c)
-		if early != nil && len(l.Candidates) > 0 {
-			early(l.Candidates)
-			l.evaluate(c) // That may have taken time.
+		silent = ask(r, asks) != nil // Each gateway has waited for as long as any will.
+		if (silent || number == maxRounds-1) && c.shouldSweep(ctx, l) {
+			ask(c.sweep(l))
 		}
 	}
 	l.awaitEpoch(ctx, c)
 	return l
+}
+
+// offer is evaluate, which also gives early any candidates.
+func (l *epochLookup) offer(c *Client, early func([]record.Relay)) {
+	l.evaluate(c)
+	if early != nil && len(l.Candidates) > 0 {
+		early(l.Candidates)
+		l.evaluate(c) // That may have taken time.
+	}
 }
 
 // persists reports whether to wait for more replicas, now that some have replied. To begin again would throw those replies away.
@@ -319,9 +361,9 @@ func (l *epochLookup) evaluate(c *Client) {
 	for range 2 {
 		l.Judged = time.Now()
 		l.judge(c)
-		l.Candidates = c.unseal(l.id, l.state.Candidates)
+		l.Candidates, l.lacking = c.unseal(l.id, l.state.Candidates)
 	}
-	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed, l.state.Unsure || l.disputed, nil
+	l.Majority, l.Unsure, l.Relays = l.state.Majority && !l.disputed && l.lacking == nil, l.state.Unsure || l.disputed, nil
 	if l.PutOff, l.Hold, l.Ending = l.state.PutOff, l.state.Hold, l.state.Ending; l.Majority { // Fewer replicas may all have missed a withdrawal.
 		l.Relays = l.Candidates
 	}
@@ -366,21 +408,4 @@ func (c *Client) gatewayTimes(ctx context.Context) []timebound.Sample {
 		return nil
 	}
 	return times
-}
-
-// unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.
-// The last few relays that it has opened cost no time.
-func (c *Client) unseal(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
-	known := *cmp.Or(c.opened.Load(), new([]record.Opener))
-	var latest []record.Opener
-	for _, entry := range entries {
-		if relay, err := entry.Open(id.Key, known...); err == nil {
-			relays, latest = append(relays, relay), append(latest, relay.Opener())
-		}
-	}
-	if len(relays) > 0 {
-		latest = append(latest, known...)
-		c.opened.Store(new(latest[:min(len(latest), max(len(relays), saved.MaxRelays))]))
-	}
-	return relays
 }

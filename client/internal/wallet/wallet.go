@@ -44,6 +44,8 @@ type Wallet struct {
 	Gateways []string // URLs of the few that it sticks to, the preferred one first
 	Fronts   []record.Fronts
 	Ways     []record.Hash // to gateways, that have worked
+	// Countersigned has the fronts that the council has agreed on.
+	Countersigned *record.Countersigned
 	// These are of the epoch's directory, as last fetched. They are verified again before they are used.
 	Header *keyspace.Header
 	Shard  *keyspace.Proof
@@ -120,15 +122,6 @@ func (id *Identity) tag() record.Hash {
 		return record.Hash{}
 	}
 	return record.Sum("shelved paths", wire.Marshal(&id.Key))
-}
-
-// An Identity is a redeemed voucher.
-type Identity struct {
-	Seed      record.Seed
-	Home      record.Home
-	Key       record.HomeKey
-	CheckedIn uint32               // the epoch in which the council last heard from it
-	Receipt   *message.HomeReceipt // the latest, if the council has one member
 }
 
 // A Spare is an unspent voucher, and the seed of the identity that it will buy.
@@ -258,18 +251,18 @@ func (w *Wallet) Code(c *wire.Codec) {
 			}
 		}
 	}
+	if !c.Before(2) && c.More() {
+		w.Identity.codeLater(c)
+		w.Parked.codeLater(c)
+	}
+	if !c.Before(2) && c.More() {
+		wire.Option(c, &w.Countersigned)
+	}
 }
 
 func (s *Shelved) Code(c *wire.Codec) {
 	s.Of.Code(c)
 	s.Paths.Code(c)
-}
-
-func (id *Identity) Code(c *wire.Codec) {
-	id.Seed.Code(c)
-	id.Home.Code(c)
-	id.Key.Code(c)
-	c.U32(&id.CheckedIn)
 }
 
 func (s *Spare) Code(c *wire.Codec) {

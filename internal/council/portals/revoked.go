@@ -30,12 +30,14 @@ var errTooFewLists = errors.New("too few members have shown their revocations")
 func (f *Feed) FollowRevocations(ctx context.Context) {
 	var last *record.Roster
 	var due time.Time
+	var logged bool // the ledger's rules took revocations then
 	for ; ctx.Err() == nil; host.Sleep(ctx, lookEvery) {
 		roster := f.Network.Roster()
-		if _, ready := f.ID(); !ready || roster == last && time.Now().Before(due) {
+		if _, ready := f.ID(); !ready || roster == last && logged == f.Machine.Upgraded() && time.Now().Before(due) {
 			continue
 		}
 		era, wait := f.Network.EraID(), compareEvery
+		logged = f.Machine.Upgraded()
 		for _, operator := range recovery.Operators(roster) {
 			switch err := f.compareRevocations(ctx, roster, operator); err {
 			case nil:
@@ -45,6 +47,9 @@ func (f *Feed) FollowRevocations(ctx context.Context) {
 			default:
 				f.Log.Warn("cannot keep private relays' revocations", "err", err)
 			}
+		}
+		for _, operator := range recovery.Operators(roster) {
+			f.logKept(ctx, operator)
 		}
 		last, due = roster, time.Now().Add(wait)
 	}
@@ -94,6 +99,18 @@ func (f *Feed) compareRevocations(ctx context.Context, roster *record.Roster, op
 		return errTooFewLists
 	}
 	return f.revoked.Add(operator, vouched)
+}
+
+// logKept reports some that only this member's file has, as it does from before the ledger took them. A backup may be older still. It leaves the rest for the next round.
+func (f *Feed) logKept(ctx context.Context, operator record.Key) {
+	id, _ := f.ID()
+	own, _ := f.revoked.All(operator) // The comparing has said what is wrong.
+	f.View(func(s *state.State) { own = s.NeverReported(id, operator, own) })
+	for some := range slices.Chunk(own, message.MaxRevoked) {
+		if !f.logRevoked(ctx, operator, some) {
+			return
+		}
+	}
 }
 
 // logRevoked reports whether this member's word for some revocations is in blocks that the witnesses have saved.

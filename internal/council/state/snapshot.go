@@ -136,10 +136,12 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	}
 	if !c.Before(formatOf5) {
 		c.Bool(&s.resuming)
+		s.succession.Code(c)
 		codeMap(c, s.revoked, compareBytes, codeKey)
 		for _, id := range slices.Sorted(maps.Keys(s.members)) {
 			s.members[id].Unconfirmed.Code(c)
 		}
+		s.fronts.Code(c)
 	}
 	if c.More() {
 		s.skipConsents(c)
