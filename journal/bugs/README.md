@@ -408,6 +408,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5481](5481-a-new-witness-waited-for-a-snapshot.md) A new witness waited hours for its snapshot, and a hostile one could have old blocks sealed in every poll (4394).
 - [4373](4373-a-network-that-names-no-release.md) A stolen key and one gateway installed code wherever the council had named no release.
 - [4378](4378-four-holes-on-the-users-machine.md) A private link was dialled unasked; metrics behind a translator (4385); a library inside `--tun` (2141); two networks with one address (4402).
+- [5444](5444-three-more-holes-in-the-restore.md) A restore forgot revocations from before the upgrade; `rooted` with no snapshot (5445); a damaged backup (5446); and `status` after a full disk (5452).
 - [5147](5147-a-log-copy-that-was-given-up.md) A `log-copy` that had been given up out of reach proved a restore whole.
 - [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221.
 ## The user's machine, from 259a0610 on
