@@ -121,7 +121,7 @@ func TestAPortalCopiesAReleaseFromAGatewayThatStrangersFlood(t *testing.T) {
 		for i := range byte(8) {
 			callers.Go(func() { pull(ctx, b, [4]byte{11 + i, 0, 0, 1}, 20*time.Millisecond, new(atomic.Int64)) })
 		}
-		way := release.Way{Piece: release.MaxPiece, Get: func(ctx context.Context, a release.Ask) ([]byte, error) {
+		way := release.Way{Unbound: true, Piece: release.MaxPiece, Get: func(ctx context.Context, a release.Ask) ([]byte, error) {
 			job, _ := door.Parse(sign(network, portal, record.Key{}, a))
 			return release.Open(job(ctx))
 		}}
