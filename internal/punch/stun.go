@@ -48,9 +48,9 @@ type Resolver func(ctx context.Context, network, name string) ([]netip.Addr, err
 // the rest could not change the result, or have had their time, or ctx ends.
 //
 // Servers that are believed could name their own address, have the relay send to it, and so learn the relay. So it takes
-// a [Quorum], and most of those that answer. Two will do for the address known, which an earlier result gave, or is zero.
+// a quorum, and most of those that answer. Two will do for the address known, which an earlier result gave, or is zero.
 func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolve Resolver, like, known netip.Addr) (Mapping, error) {
-	quorum := Quorum(servers, like)
+	voters := &quorum{listed: listed(servers, like)}
 	var asked sync.Map    // each server's netip.Addr, by transaction
 	var sent atomic.Int32 // how many of them the first request left for
 	var tasks sync.WaitGroup
@@ -65,6 +65,9 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 	for _, server := range servers {
 		tasks.Go(func() {
 			to, ok := find(ctx, server, resolve, like)
+			if ok && isOnIPv6(server) == like.Is6() {
+				voters.found(to.Addr())
+			}
 			transaction := stun.NewTxID()
 			asked.Store(transaction, to.Addr())
 			for wait := firstRepeat; ok; wait *= 2 {
@@ -93,13 +96,13 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 		}
 		answers++
 		seen[server.(netip.Addr)] = addr
-		if m := agreed(seen, len(servers)-answers, quorum, known); m.Steady {
+		if m := agreed(seen, len(servers)-answers, voters.size(), known); m.Steady {
 			return m, nil
-		} else if agreed(seen, 0, quorum, known).Steady {
+		} else if agreed(seen, 0, voters.size(), known).Steady {
 			defer time.AfterFunc(dissentWait, cancel).Stop()
 		}
 	}
-	switch best := agreed(seen, 0, quorum, known); {
+	switch best := agreed(seen, 0, voters.size(), known); {
 	case best.Addr.IsValid():
 		return best, nil
 	case len(seen) == 0 && sent.Load() >= 2:
@@ -112,7 +115,7 @@ func Locate(ctx context.Context, socket net.PacketConn, servers []string, resolv
 }
 
 // agreed returns the mapping whose IP most servers saw, even if so many more were to name another, or zero.
-func agreed(seen map[netip.Addr]netip.AddrPort, more, quorum int, known netip.Addr) (m Mapping) {
+func agreed(seen map[netip.Addr]netip.AddrPort, more, enough int, known netip.Addr) (m Mapping) {
 	mostAtAPort := 0
 	for _, addr := range seen {
 		sameIP, samePort := 0, 0
@@ -124,37 +127,13 @@ func agreed(seen map[netip.Addr]netip.AddrPort, more, quorum int, known netip.Ad
 				samePort++
 			}
 		}
-		believed := 2*sameIP > len(seen)+more && (sameIP >= quorum || addr.Addr() == known)
+		believed := 2*sameIP > len(seen)+more && (sameIP >= enough || addr.Addr() == known)
 		// If two ports were enough to show that they change, one liar could make a dial fail.
 		if believed && samePort > mostAtAPort && (samePort >= 2 || sameIP >= 3) {
 			m, mostAtAPort = Mapping{addr, samePort >= 2}, samePort
 		}
 	}
 	return m
-}
-
-// Listed counts the servers in the family of like. A name counts for IPv4 alone, since many have no other address.
-func Listed(servers []string, like netip.Addr) (n int) {
-	for _, server := range servers {
-		if addr, _ := netip.ParseAddrPort(server); addr.Addr().Is6() == like.Is6() {
-			n++
-		}
-	}
-	return n
-}
-
-// Quorum returns how many must name an address: three, so that two liars learn nothing, unless the roster lists no more than two.
-func Quorum(servers []string, like netip.Addr) int { return min(max(Listed(servers, like), 2), 3) }
-
-// CanLocate reports whether enough of the servers are in the family of like.
-func CanLocate(servers []string, like netip.Addr) bool { return Listed(servers, like) >= 2 }
-
-// CheckList returns an error if two of the servers could learn relays.
-func CheckList(servers []string) error {
-	if Listed(servers, netip.IPv4Unspecified()) == 2 || Listed(servers, netip.IPv6Unspecified()) == 2 {
-		return errors.New("just two STUN servers are listed for IPv4, or for IPv6, so together they can learn relays behind NAT: list five")
-	}
-	return nil
 }
 
 func find(ctx context.Context, server string, resolve Resolver, like netip.Addr) (_ netip.AddrPort, ok bool) {

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -41,31 +40,64 @@ func (w *Witness) Hears(ctx context.Context) bool {
 	return answered.(bool)
 }
 
-// STUNWorks reports whether a [Quorum] of STUN servers answer one request each, promptly. Unlike Locate, it can go through a proxy.
+// STUNWorks reports whether a quorum of STUN servers answer one request each, promptly, in each family that is listed.
+// It leaves out a family that this machine seems to lack. Unlike Locate, it can go through a proxy.
 func STUNWorks(ctx context.Context, dialUDP func(context.Context, string) (net.Conn, error), servers []string) bool {
 	if dialUDP == nil {
 		return false
 	}
-	quorum := int32(max(Quorum(servers, netip.IPv4Unspecified()), Quorum(servers, netip.IPv6Unspecified())))
-	var answers atomic.Int32
-	var tasks sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, stunWait)
 	defer cancel()
+	var v4, v6 hearing
+	var both sync.WaitGroup
+	both.Go(func() { v4 = hear(ctx, dialUDP, servers, netip.IPv4Unspecified()) })
+	both.Go(func() { v6 = hear(ctx, dialUDP, servers, netip.IPv6Unspecified()) })
+	both.Wait()
+	// A route for IPv6 often leads nowhere, so only an answer shows that the machine has it.
+	return (v4.enough || v6.enough) && (v4.enough || !v4.asked) && (v6.enough || !v6.answered)
+}
+
+// A hearing is what came of asking the servers of one family.
+type hearing struct{ asked, answered, enough bool }
+
+func hear(ctx context.Context, dialUDP func(context.Context, string) (net.Conn, error), servers []string, like netip.Addr) (h hearing) {
+	if !CanLocate(servers, like) {
+		return h
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	voters, heard := &quorum{listed: listed(servers, like)}, map[netip.Addr]bool{}
+	var mu sync.Mutex
+	var tasks sync.WaitGroup
 	for _, server := range servers {
+		if isOnIPv6(server) != like.Is6() {
+			continue
+		}
 		tasks.Go(func() {
 			conn, err := dialUDP(ctx, server)
 			if err != nil {
 				return
 			}
 			context.AfterFunc(ctx, func() { conn.Close() })
+			at, err := netip.ParseAddrPort(server) // A proxy's socket has another.
+			if err != nil {
+				at = addrOf(conn.RemoteAddr())
+			}
+			voters.found(at.Addr())
 			sent, buf := stun.NewTxID(), make([]byte, 1500)
 			conn.Write(append([]byte(bindingRequest), sent[:]...)) // A failure is a lost datagram.
 			n, _ := conn.Read(buf)
-			if got, _, err := stun.ParseResponse(buf[:n]); err == nil && got == sent && answers.Add(1) == quorum {
+			got, _, err := stun.ParseResponse(buf[:n])
+			mu.Lock()
+			defer mu.Unlock()
+			if h.asked = true; err == nil && got == sent {
+				heard[at.Addr()] = true
+			}
+			if len(heard) >= voters.size() {
 				cancel()
 			}
 		})
 	}
 	tasks.Wait()
-	return answers.Load() >= quorum
+	return hearing{h.asked, len(heard) > 0, len(heard) >= voters.size()}
 }
