@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -16,7 +17,7 @@ func TestARestartedRelayKeepsItsSavedLease(t *testing.T) {
 	seated := council.Seat(1, 0, record.Region{}, 0, 1)
 	start := func() *seat {
 		return &seat{
-			instance: &instance{relay: new(relay), Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
+			instance: &instance{relay: &relay{clock: new(host.Host).NewClock()}, Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
 			network:  council.Network, grant: seated.Registration.Grant, endorsements: seated.Registration.Endorsements, sealed: seated.Registration.Sealed,
 		}
 	}

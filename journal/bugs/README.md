@@ -408,6 +408,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5481](5481-a-new-witness-waited-for-a-snapshot.md) A new witness waited hours for its snapshot, and a hostile one could have old blocks sealed in every poll (4394).
 - [4373](4373-a-network-that-names-no-release.md) A stolen key and one gateway installed code wherever the council had named no release.
 - [4378](4378-four-holes-on-the-users-machine.md) A private link was dialled unasked; metrics behind a translator (4385); a library inside `--tun` (2141); two networks with one address (4402).
+- [5444](5444-three-more-holes-in-the-restore.md) A restore forgot revocations from before the upgrade; `rooted` with no snapshot (5445); a damaged backup (5446); and `status` after a full disk (5452).
 - [5147](5147-a-log-copy-that-was-given-up.md) A `log-copy` that had been given up out of reach proved a restore whole.
 - [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221.
 ## The user's machine, from 259a0610 on
@@ -798,6 +799,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
 - [2423](2423-longer-penalties.md) Penalties that outlast a term, or that any attempt renews (narrowed).
 - [3522](3522-guards-that-take-turns.md) Two guards could hold every urgent request (narrowed).
+- [5451](5451-a-full-shard-never-caught-up.md) A full shard never caught up after a restart.
 - [4398](4398-idle-polls.md) An idle user's polls spent their share of the lifeline.
 - [5141](5141-a-burst-of-resets.md) A burst of resets cost a connection.
 - [4201](4201-a-lookups-thirty-seconds.md) A lookup's steps each had their own time, and reached few gateways (4603); nodes were late for a directory (4604), or forgot that they had caught up (4601).
@@ -822,4 +824,6 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
 - [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
 - [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.
+- [4651](4651-escrows-were-lost-in-a-restart.md) Escrows were lost when the council restarted.
 - [5562](5562-calls-on-a-distant-line.md) A late opener was timed as a round trip, and calls kept to a frozen connection (5563).
+- [5564](5564-witnesses-counted-stun-otherwise.md) Members heard STUN when clients did not, so people paid.

@@ -58,6 +58,7 @@ type tail struct {
 	size     int64  // up to which it is whole and durable
 	slack    int64  // bytes that may be added before the next review
 	reviewed time.Time
+	version  uint32 // of the roster then
 }
 
 // Open returns the log in dir, which need not exist yet. The members of the newest roster share its room.
