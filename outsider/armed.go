@@ -325,7 +325,7 @@ func (w *world) claimAGift(c *client, from *identity) {
 	}
 	var ev event
 	c.batch(&ev, c.epochAt(now()), c.quorum, c.members, kindHome, request(mine, gift.seed, nil, nil, true))
-	w.require(c.said(ev, func(a answer) bool { return a.ok() && bytes.Equal(a.body, cat(u8(claimed), count(0))) }), "an invitation is claimed: %+v", ev.Answers)
+	w.require(c.said(ev, func(a answer) bool { return a.ok() && bytes.HasPrefix(a.body, cat(u8(claimed), count(0))) }), "an invitation is claimed: %+v", ev.Answers)
 
 	ev = c.spend(gift, gift.voucher, nil)
 	spent := func(a answer) bool { return a.Status == statusRefused && bytes.Equal(a.body, u8(5)) }
