@@ -45,3 +45,5 @@ Most earlier figures were the worst of five or three seeds, so a small fall belo
 **Not finished.** `everything` had taken an hour of a core and 8 GB when we stopped it, so its row is still that of d4b81a6.
 
 **Not run:** the `habits` at full size, which were 30.1% (`siege`), 5.6% (`grind`), 7.3%, 14.5% (`flood`), 12.7% and 41.6% at d4b81a6, and the row with 30% of nodes hostile, which the model cannot tell from 2%.
+
+**Five seeds, tried again at 2f5923a3.** Only `enumeration` finished, on cores that other tests kept full. The worst of five knew 11.57% at its peak and 2.07% on average, against 11.51 and 2.04 above. The other rows still have one seed (bug 4429).

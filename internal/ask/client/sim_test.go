@@ -138,9 +138,18 @@ func (w *world) lastEvidence() string {
 		e.Now.Time.Sub(epoch), v.Lacks, max(v.At.Sub(epoch), 0), len(e.Relay.Attempts), e.Fact.State(), e.Line.Until.Sub(e.Line.Since), e.Line.Setbacks)
 }
 
-func TestPromisesHoldInRandomWorlds(t *testing.T) {
+// These each take a third of the promises, since the gate gives a test one core.
+func TestPromisesHoldInRandomWorlds(t *testing.T)        { holdInRandomWorlds(t, 0) }
+func TestMorePromisesHoldInRandomWorlds(t *testing.T)    { holdInRandomWorlds(t, 1) }
+func TestTheLastPromisesHoldInRandomWorlds(t *testing.T) { holdInRandomWorlds(t, 2) }
+
+func holdInRandomWorlds(t *testing.T, third int) {
 	tier.Slow(t)
-	for name, p := range promises {
+	for i, name := range slices.Sorted(maps.Keys(promises)) {
+		if i%3 != third {
+			continue
+		}
+		p := promises[name]
 		for batch := range slices.Chunk(seedsFor(name), 1000) {
 			t.Run(fmt.Sprintf("%s/from %d", name, batch[0]), func(t *testing.T) {
 				t.Parallel()
