@@ -73,6 +73,7 @@ Read these first.
 - [3251](3251-a-members-garbage.md) Most of a member's garbage in a wave was copies of blocks and answers.
 - [1602](1602-attempts-on-the-councils-open-bugs.md) Attempts on the council's open bugs.
 - [5520](5520-new-keys-for-new-members.md) New shared keys when the members change.
+- [5521](5521-the-councils-waits-that-stay-open.md) The council's waits that stay open.
 - [1418](1418-vouchers-age-by-epochs-seen.md) Vouchers age by the epochs that the council has seen.
 - [4880](4880-the-rules-of-revision-5.md) The rules of revision 5, and what they cost in the model.
 

@@ -1,12 +1,16 @@
 package testbed_test
 
 import (
+	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/council/rosters"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
@@ -149,5 +153,72 @@ func TestARestoreKeepsTheNewKeys(t *testing.T) {
 		expectSuccessor(w, p)
 		time.Sleep(2 * keysEpoch)
 		wantKeys(w, p, 2)
+	})
+}
+
+// The backup is from before the change, and no witness has the blocks since. The portals still have grants under keys that are now lost.
+func TestARestoreThatLosesTheNewKeysDrawsOthers(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, keysPlan(4), func(w *testbed.World) {
+		p, backup := w.People[0], w.Members[0].BackUp()
+		first := p.Wallet().Identity.Key
+		from := dropLastMember(w)
+		time.Sleep(time.Until(from) - 3*keysEpoch/2)
+		wantKeys(w, p, 2)
+		loseCouncil(w)
+		time.Sleep(time.Second)
+		for _, s := range slices.Concat(w.Portals, w.Gateways) {
+			eachLogFile(w, s, func(path string, _ []byte) { os.Remove(path) })
+		}
+		restoreAll(w, backup, someLost)
+		time.Sleep(time.Until(from) + keysEpoch/2)
+		found, err := lookUp(w, p.Wallet())
+		if err != nil || p.Paid() != 0 || p.LongestWait() > time.Second {
+			w.T.Fatalf("the person paid %d, or was held up; a lookup says %v", p.Paid(), err)
+		}
+		if _, err := found[0].Entry.Open(first); err == nil {
+			w.T.Error("the first council's key serves for longer than it was to")
+		}
+		wantKeys(w, p, 3)
+		join(w)
+	})
+}
+
+func lookUp(w *testbed.World, wallet *clienttest.Wallet) ([]record.Relay, error) {
+	network, err := record.NewNetwork(wallet.Rosters[0], wallet.Rosters[1:]...)
+	check(w, err)
+	h := w.Net.Machine(netip.MustParseAddr("10.250.0.1")).Host()
+	gateways := clienttest.NewGateways(h, network.Roster().Gateways...)
+	defer gateways.Close()
+	found, err := clienttest.NewRequester(gateways, network, h.NewClock()).Lookup(w.T.Context(), wallet.Identity, nil)
+	return found.Relays, err
+}
+
+// Members crash, and one loses its disk, while the keys are handed over and drawn.
+func TestNewKeysAreDrawnThroughCrashes(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, keysPlan(5), func(w *testbed.World) {
+		p, next := w.People[0], *w.Network().Roster()
+		next.Version, next.Members, next.Threshold = 1, next.Members[:4], 3
+		for _, m := range w.Members {
+			check(w, rosters.Approve(m.Dir(), w.Network(), next))
+		}
+		for range 12 {
+			time.Sleep(rand.N(2 * time.Second))
+			m := w.Members[rand.N(4)]
+			if m.Index == 0 {
+				m.LoseDisk()
+			} else {
+				m.PowerOff()
+			}
+			time.Sleep(rand.N(time.Second))
+			m.Start()
+		}
+		time.Sleep((keysAhead + 3) * keysEpoch)
+		w.Members.But(w.Members[:3]...).Stop()
+		wantKeys(w, p, 2)
+		expectSuccessor(w, p)
 	})
 }

@@ -8,7 +8,7 @@
 
 **Tests.** On real processes, `TestAnOldDiskOfAGrownStandaloneOpensNoNewRegistration` grows a standalone to two members and then four. The old disk opens the registration before, and none from the stated epoch. It also found that a client in its first run saved no key that it had fetched.
 `TestANetworkThatGrewUnderRevision4DrawsNewKeysAtItsUpgrade` does so with the programs of 259a0610. That release's client kept its relay, then asked three times to pay for a successor that it could not open, and spent nothing. It says only that the council is busy, so `/healthz` asks operators for `--min-revision 5`.
-On the fake clock: `TestNewKeysCostNobodyAHomeARelayOrAVoucher`, `TestAnEscrowOpensAfterTheKeysHaveChanged` and `TestARestoreKeepsTheNewKeys`. In the state: `TestAPastCouncilCannotSignForThePresentOne`, which was marked, and the rest of `keys_test.go`.
+On the fake clock: `TestNewKeysCostNobodyAHomeARelayOrAVoucher`, `TestNewKeysAreDrawnThroughCrashes`, `TestAnEscrowOpensAfterTheKeysHaveChanged`, `TestARestoreKeepsTheNewKeys` and `TestARestoreThatLosesTheNewKeysDrawsOthers`. In the state: `TestAPastCouncilCannotSignForThePresentOne`, which was marked, and the rest of `keys_test.go`.
 `TestAmendmentCannotRedrawABeacon` lost no assertion: it ends before any new key is drawn.
 
 **Cost.** None in a network whose members have never changed. In any other, each online client asks the members one question an epoch, and makes one more request for each change. Entry 5520 lists the rest.
