@@ -48,7 +48,7 @@ func (r *Reporter) PrintError(err error) {
 func (r *Reporter) Run(ctx context.Context, now func() time.Time) {
 	last := client.Status{Phase: client.Idle}
 	for {
-		writeReport(r.dir, Report{Running: true, SOCKS: r.socks, Status: last})
+		again := writeReport(r.dir, Report{Running: true, SOCKS: r.socks, Status: last})
 		select {
 		case s := <-r.statuses:
 			if last.Link != "" && s.Link == "" { // The warning had to come before the link's server could be asked for its proof.
@@ -63,7 +63,7 @@ func (r *Reporter) Run(ctx context.Context, now func() time.Time) {
 				r.print(describe(r.Language, s, now()))
 			}
 			last = s
-		case <-time.After(renewEvery):
+		case <-time.After(again):
 		case <-ctx.Done():
 			return
 		}

@@ -71,3 +71,25 @@ func TestARestoreForgetsNoRevocation(t *testing.T) {
 		})
 	}
 }
+
+// Bug 5444. It is only in the members' files, as revision 4 left it, and the backup is older.
+func TestARestoreForgetsNoRevocationFromBeforeTheUpgrade(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Members: 4}, func(w *testbed.World) {
+		backup, operator := w.Members[0].BackUp(), w.Network().Roster().Portals[0].Operator
+		revocation := message.RevocationOf(record.Seed{1})
+		w.Members.Stop()
+		for _, m := range w.Members {
+			check(w, recovery.NewRevocations(m.Dir()).Add(operator, []record.Hash{revocation}))
+		}
+		w.Members.Start()
+		time.Sleep(30 * time.Second)
+		loseCouncil(w)
+		restoreAll(w, backup, nothingLost)
+		w.Await("a member has it again", time.Minute, func() bool {
+			all, _ := recovery.NewRevocations(w.Members[0].Dir()).All(operator)
+			return slices.Contains(all, revocation)
+		})
+	})
+}

@@ -57,10 +57,28 @@ func (c *Client) nextRound(l *epochLookup, number, replied int) (*round, []int) 
 	return r, asks
 }
 
+// shouldSweep reports whether the usual rounds have left a lookup short of replicas that another gateway may reach.
+// If they or the gateways were busy, more requests would only add to that.
+func (c *Client) shouldSweep(ctx context.Context, l *epochLookup) bool {
+	unasked, _ := l.tally.Next()
+	short := !l.done() && l.err == nil && l.tally.Lacking() > 0 && len(unasked) >= l.tally.Lacking()
+	return short && !dueOf(ctx).IsZero() && len(c.gateways.urls(false)) > maxRounds
+}
+
+// sweep is nextRound for the one that goes through every gateway.
+func (c *Client) sweep(l *epochLookup) (*round, []int) {
+	r := &round{number: maxRounds, want: l.tally.Lacking(), timing: timing{most: MaxLate}, enough: func() bool { return l.tally.Lacking() <= 0 }}
+	asks, _ := l.tally.Next()
+	for _, i := range asks {
+		r.servers = append(r.servers, l.Shard.Replicas()[i])
+	}
+	return r, asks
+}
+
 // maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
 const maxEpochTries = 4
 
-// maxEarly is the longest that a lookup waits for its epoch to begin, rather than being refused.
+// maxEarly is the longest that a lookup waits for its epoch to begin, or a lease to end, rather than being refused.
 const maxEarly = 2 * time.Second
 
 // maxPoll is the longest that a lookup waits for every gateway to tell the time.
@@ -245,6 +263,10 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 	if c.distrustRecalled(l) {
 		l = c.askReplicas(ctx, epoch, id, early, b)
 	}
+	// A lease that is just ending may be neither returned nor left out. The replicas are asked again, since it may have been renewed.
+	if lapse := l.state.Lapse; lapse > 0 && lapse <= maxEarly && host.Sleep(ctx, lapse+time.Millisecond) {
+		l = c.askReplicas(ctx, epoch, id, early, b)
+	}
 	if l.lacking != nil {
 		l.id, l.err = c.fetchKey(ctx, id, *l.lacking)
 		l.offer(c, early)
@@ -263,8 +285,30 @@ func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Ident
 	ahead := false
 	defer func() { c.ahead.Store(ahead && !l.Majority) }()
 	l.tally = lookup.New(c.network, l.Shard, request.RegionSecret, rand.Perm(len(replicas)))
+	replied := 0
+	ask := func(r *round, asks []int) error {
+		r.request, r.epoch = request, epoch
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
+			if !l.tally.Add(asks[i], reply, time.Sent, time.Received) {
+				return
+			}
+			ahead = ahead || c.clock.Now().Sub(time.At(host.Steady()).Latest) > c.network.Params().Slack()/2
+			if replied++; replied == l.Shard.Majority() {
+				far := time.Received.Sub(time.Sent)-c.Line().RTT() > lookupTimings[maxRounds-2].most
+				c.farReplicas.Store(far || r.enough == nil && r.number >= maxRounds-1)
+			}
+		})
+		// Replicas that were only late get longer in the next round. If the gateways
+		// are busy or out of reach, another round would not help.
+		if !r.delivered {
+			l.err = err
+		}
+		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
+		l.offer(c, early)
+		return err
+	}
 	var began time.Time // the last round
-	for number, replied, silent := 0, 0, false; !l.done() && !silent; number++ {
+	for number, silent := 0, false; !l.done() && !silent; number++ {
 		if number >= maxRounds && !(l.persists(replied) && host.Sleep(ctx, lookup.DefaultHint-time.Since(began))) {
 			break
 		}
@@ -273,22 +317,10 @@ func (c *Client) askReplicas(ctx context.Context, epoch uint32, id *wallet.Ident
 		if len(asks) == 0 {
 			break
 		}
-		r.request, r.epoch = request, epoch
-		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
-			l.tally.Add(asks[i], reply, time.Sent, time.Received)
-			ahead = ahead || c.clock.Now().Sub(time.At(host.Steady()).Latest) > c.network.Params().Slack()/2
-			if replied++; replied == l.Shard.Majority() {
-				c.farReplicas.Store(number >= maxRounds-1 || time.Received.Sub(time.Sent)-c.Line().RTT() > lookupTimings[maxRounds-2].most)
-			}
-		})
-		// Replicas that were only late get longer in the next round. If the gateways
-		// are busy or out of reach, another round would not help.
-		if !r.delivered {
-			l.err = err
+		silent = ask(r, asks) != nil // Each gateway has waited for as long as any will.
+		if (silent || number == maxRounds-1) && c.shouldSweep(ctx, l) {
+			ask(c.sweep(l))
 		}
-		silent = err != nil // Each gateway has waited for as long as any will.
-		l.Bytes, l.gatewayTimes = l.Bytes+r.bytes, append(l.gatewayTimes, r.gatewayTimes...)
-		l.offer(c, early)
 	}
 	l.awaitEpoch(ctx, c)
 	return l

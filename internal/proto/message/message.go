@@ -73,6 +73,7 @@ const (
 	KindHomeKey     Kind = 71
 	KindTicket      Kind = 64
 	KindShortMove   Kind = 65 // only under a ticket
+	KindCountersign Kind = 66
 
 	// Between members.
 	KindDeclaration Kind = 48
