@@ -6,9 +6,9 @@
 
 **Not chosen.** The tester suggested taking two clocks that agree, if they lie within 15 minutes after the last block. But a liar and one slow clock could then choose a time that prolongs leases.
 
-**Fix.** If a majority are heard, no portal has a time, and enough clocks agree to include a right one, the member waits 30 s for more. It then takes the *latest* of all that it hears, if that is within 15 minutes of those: a time that is ahead prolongs nothing.
-If the latest is further ahead, it waits 15 minutes, and takes those that agree once they are past every lease of the last block. A first form only waited. A test with two clocks 16 minutes slow showed that waiting alone proves nothing.
+**Fix.** If a majority are heard and no portal has a time, one of their clocks is right. So if all are within 15 minutes, the member waits 30 s for more, and takes the *latest*: a time that is ahead prolongs nothing.
+Otherwise it waits 15 minutes, and takes the time of half of the council, if those outnumber the rest that it hears and are past every lease of the last block. A first form only waited. A test with two clocks 16 minutes slow showed that waiting alone proves nothing. It also had [bug 5522](5522-one-fast-clock-set-the-time.md).
 
-**Cost.** One liar can put the time up to 15 minutes ahead at such a start, which is given back at 1%. With two bad clocks of four, which is more than a third, a lease that began during the outage can be prolonged.
+**Cost.** One liar can put the time up to 15 minutes ahead at such a start, which is given back at 1%. Two of four whose clocks are wrong alike are followed, if a third is down for 15 minutes.
 
 **Tests.** `TestOneWrongClockStopsNoCouncilAfterEveryServerHasRebooted`, which was marked, and `TestALiarAndASlowClockProlongNoLeaseFromBeforeAReboot`. `TestAMinorityOfWallClocksNeedThePortalsAndThePortalsNeedThem` is unchanged, but its case of a clock that is an hour fast now holds for only 15 minutes, of which it runs one.

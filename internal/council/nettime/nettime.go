@@ -222,19 +222,19 @@ func (c *Clock) vouchedWalls(in Input, all council) timebound.Span {
 	return timebound.Agree(samples, in.Roster.HonestAmong(), all.slack, in.Steady)
 }
 
-// fewWalls is for when neither a majority of the wall clocks nor the portals give a date. It returns that of enough clocks to include
-// a right one, and for how long that must be all that there is. They could be a liar and a slow clock, and so prolong leases. So the
-// latest of a majority counts in their place if it is near, and otherwise they must be past every lease of the last block.
+// fewWalls is for when neither a majority of the wall clocks nor the portals give a date. It returns one that no minority
+// has chosen, and for how long that must be all that there is. Of a majority's clocks one is right. So if all are near,
+// the latest is not far ahead, and prolongs no lease. Otherwise it takes half of the council, who outnumber the rest that are heard.
 func (c *Clock) fewWalls(in Input, all council) (_ timebound.Span, wait time.Duration) {
-	few, latest := all.agreed(Note.wall, in.Roster.HonestAmong()), all.reached(Note.wall, 1)
-	if vouched, _ := c.portals.reached(in); !few.Known() || known(vouched) || !known(in.Decided) || len(all.notes) < in.Roster.Majority() {
+	heard := len(all.notes)
+	if vouched, _ := c.portals.reached(in); known(vouched) || !known(in.Decided) || heard < in.Roster.Majority() {
 		return timebound.Span{}, 0
 	}
-	switch {
-	case latest.Sub(few.Latest) <= MaxStep:
+	if latest := all.reached(Note.wall, 1); latest.Sub(all.reached(Note.wall, heard)) <= MaxStep {
 		return timebound.Exactly(latest), MaxDoubt
-	case few.Past(leasesEnd(in.Decided, in.Roster.Params)):
-		return few, MaxStep
+	}
+	if half := all.agreed(Note.wall, max((len(in.Roster.Members)+1)/2, heard/2+1)); half.Past(leasesEnd(in.Decided, in.Roster.Params)) {
+		return half, MaxStep
 	}
 	return timebound.Span{}, 0
 }

@@ -56,7 +56,7 @@ func TestWildClocksAreNotSoonTakenForAnOutage(t *testing.T) {
 // Bug 4704.
 func TestOneWrongClockStopsNoCouncilAfterEveryServerHasRebooted(t *testing.T) {
 	for wrong, want := range map[time.Duration]struct{ wait, ahead time.Duration }{
-		-400 * day:       {time.Minute, 0},
+		-400 * day:       {nettime.MaxStep + time.Minute, 0},
 		-2 * time.Minute: {time.Minute, 0},
 		2 * time.Minute:  {time.Minute, 2 * time.Minute},
 		400 * day:        {nettime.MaxStep + time.Minute, 0},
@@ -82,6 +82,28 @@ func TestALiarAndASlowClockProlongNoLeaseFromBeforeAReboot(t *testing.T) {
 		}
 		if w.members[2].At(w.now).Before(expires) {
 			t.Errorf("two clocks that are %v slow have prolonged a lease", slow)
+		}
+	}
+}
+
+// Bug 5522. Nor do half of them, if as many others are heard.
+func TestNoMinorityOfFastClocksSetsTheTimeAfterEveryServerHasRebooted(t *testing.T) {
+	tier.Slow(t)
+	for members := 2; members <= 7; members++ {
+		for fast := 1; 2*fast <= members; fast++ {
+			for up := fast; up <= members; up++ {
+				if 2*fast == members && up < members {
+					continue
+				}
+				w := running(t, members, 0)
+				w.reboot(time.Minute)
+				w.members = w.members[:up]
+				for _, m := range w.members[:fast] {
+					m.wrong = 2 * day
+				}
+				w.wait(nettime.MaxStep + 2*time.Minute)
+				w.wantNeverWrong()
+			}
 		}
 	}
 }
