@@ -39,8 +39,13 @@ func (n *network) amend(link string, voters []*member, changes ...string) (file 
 	for _, m := range voters {
 		save(t, "approve", "--dir", m.Dir, "--network", old, "--yes", amendment)
 	}
+	version := func(file string) uint32 { // The file also changes when the gateways' fronts do.
+		rosters, err := record.ParseNetwork(read(t, file))
+		check(t, err)
+		return rosters.Roster().Version
+	}
 	eventually(t, "the amendment has passed", func() error {
-		if file = save(t, "fetch", link); string(read(t, file)) == string(read(t, old)) {
+		if file = save(t, "fetch", link); version(file) == version(old) {
 			return fmt.Errorf("the roster is unchanged")
 		}
 		return nil
