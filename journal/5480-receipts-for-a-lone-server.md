@@ -44,12 +44,13 @@ That has a **new ID, secret and key**, and is marked as restored, so it gets no 
 - The first draft put a keyed hash of the relay's address in the receipt. A relay that moves gets a new key, so that was deleted.
 - A receipt was renewed only at a refresh, so for up to two hours after a successor it named a dead relay, and its holder paid. The client now asks as soon as it is on another relay.
 - One whose relay came back while it was being told to wait stopped asking, and stayed unknown until its next refresh. It now checks in whenever it learns of a new era.
-- The first rule took only unknown identities. But whoever the backup has loses their relay too, if it is over three days old, or their home has had a successor since. They now leave that home as the others come back, and likewise only for a relay that they knew.
+- The first rule took only unknown identities. But whoever the backup has loses their relay too, if it is over three days old, or their home has had a successor since. They now leave that home as the others come back, and likewise only for a relay that they knew. A model that tested the first form on real processes found the same.
 - A member that had just restarted gave none, since it went by the registrations in its memory. It now goes by the ledger too.
 
 ## Cost
 
 One signature for each home and check-in, and 109 bytes in the wallet. A lone server's clients check in every hour or two and not every week, which is one entry in its ledger for each of them in an epoch. Its movers' answers are no longer shared by a home. Larger councils do nothing new.
+Someone whose relay is really dead now waits until 4 minutes after the restore before they may pay.
 A relay may hold 16 homes and not 8, so that the lost history's fit beside the new one's.
 
 **Tests.** `TestALoneServerThatIsLostGivesPeopleTheirHomesBack` and `TestAReceiptWaitsForARelayThatHasYetToEnrolAgain` run whole networks. Seating's `receipt_test.go` has the rules, and the state's random walk has receipts in it.
