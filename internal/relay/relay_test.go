@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -53,7 +54,7 @@ func TestASavedLeaseIsNeverShortened(t *testing.T) {
 	seated := council.Seat(1, 0, record.Region{}, 0, 1)
 	now, lease := time.UnixMilli(time.Now().UnixMilli()), council.Params().Lease
 	s := &seat{
-		instance: &instance{relay: new(relay), Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
+		instance: &instance{relay: &relay{clock: new(host.Host).NewClock()}, Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
 		network:  council.Network, grant: seated.Registration.Grant, endorsements: seated.Registration.Endorsements,
 		sealed: seated.Registration.Sealed, savedUntil: now.Add(lease),
 	}
