@@ -45,6 +45,7 @@ That has a **new ID, secret and key**, and is marked as restored, so it gets no 
 - A receipt was renewed only at a refresh, so for up to two hours after a successor it named a dead relay, and its holder paid. The client now asks as soon as it is on another relay.
 - One whose relay came back while it was being told to wait stopped asking, and stayed unknown until its next refresh. It now checks in whenever it learns of a new era.
 - The first rule took only unknown identities. But whoever the backup has loses their relay too, if it is over three days old, or their home has had a successor since. They now leave that home as the others come back, and likewise only for a relay that they knew. A model that tested the first form on real processes found the same.
+- That model then found two more. Just after a restore the council gave a receipt for the backup's relay, which had died since, and that took the good one's place. The client now keeps only one for the relay that last worked. And a relay at its cap took nobody back, since its people counted in their old homes too.
 - A member that had just restarted gave none, since it went by the registrations in its memory. It now goes by the ledger too.
 
 ## Cost

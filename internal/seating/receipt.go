@@ -48,7 +48,7 @@ func (s *State) placeFor(c Receipt) (*relay, *home) {
 		return nil, nil
 	}
 	r := s.relays.get(c.Relay)
-	if r == nil || r.absence != present || r.prepared() || !r.carries(r.load()+1) {
+	if r == nil || r.absence != present || r.prepared() || !r.carries(r.servedLoad()+1) {
 		return nil, nil
 	}
 	for _, h := range slices.Backward(r.homes) {
@@ -64,6 +64,16 @@ func (s *State) placeFor(c Receipt) (*relay, *home) {
 		return nil, nil
 	}
 	return r, nil
+}
+
+// servedLoad leaves out the homes in which r has lost its seat. Their people are the ones who come back.
+func (r *relay) servedLoad() (users int) {
+	for _, h := range r.homes {
+		if h.seatOf(r) >= 0 {
+			users += h.users
+		}
+	}
+	return users
 }
 
 // MayReadmit reports whether Readmit would succeed.

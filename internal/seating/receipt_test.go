@@ -87,6 +87,25 @@ func TestAReceiptGivesARelayBackToSomeoneWhoIsKnown(t *testing.T) {
 	}
 }
 
+// Its people are counted in the homes that have lost their seats on it.
+func TestAFullRelayTakesItsOwnPeopleBack(t *testing.T) {
+	lost, who := found(t, 40, 1000), key('i', 0)
+	r, _ := lost.relayOf(lost.homeOf(who))
+	r.MaxUsers = r.Users
+	lost.must(lost.Enrol(r.Relay))
+	backup := lost.Snapshot()
+	lost.pass(28 * testEpoch)
+	n, stranger := lost.lostSince(backup), lost.receipt(who)
+	for _, who := range lost.membersOf(lost.homeOf(who)) {
+		if !n.Readmit(lost.receipt(who)) {
+			t.Fatal("it has no room for one of its own")
+		}
+	}
+	if stranger.Identity = key('l', 0); n.Readmit(stranger) {
+		t.Error("it takes more than its volunteer allows")
+	}
+}
+
 func TestAHomeThatStandsInForALostOneWaitsForTheLostGrants(t *testing.T) {
 	lost := found(t, 40, 0)
 	backup := lost.Snapshot()

@@ -87,10 +87,9 @@ func TestALoneServerThatIsLostGivesAHomeItsSuccessorBack(t *testing.T) {
 		cost, relay := w.Cost(), p.Wallet().Relays[0].Key
 		p.Close()
 		loseLoneServer(w, backup)
-		time.Sleep(10 * time.Minute) // Its portal has missed the dead one by then.
 		before := homeOf(p)
-		p.Open()
-		w.Await("it has a home that is served", 2*time.Minute, func() bool { return homeOf(p) != before && p.Wallet().Identity.Receipt.Home == homeOf(p).ID })
+		p.Open() // The council takes the dead one for alive at first, and gives a receipt for that.
+		w.Await("it has a home that is served", 15*time.Minute, func() bool { return homeOf(p) != before && p.Wallet().Identity.Receipt.Home == homeOf(p).ID })
 		p.AwaitRelay(time.Minute)
 		if now := w.Cost(); now.Payments != cost.Payments || now.Revealed != cost.Revealed || p.Wallet().Identity.Receipt.Relay != relay {
 			t.Errorf("it cost %+v, and then %+v", cost, now)

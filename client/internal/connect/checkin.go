@@ -1,7 +1,6 @@
 package connect
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -55,7 +54,10 @@ func (c *Client) checkIn(ctx context.Context, id *wallet.Identity) (*wallet.Iden
 	if err != nil {
 		return id, err
 	}
-	answer.Identity.Receipt = cmp.Or(answer.Identity.Receipt, id.Receipt)
+	// A restored council may name a relay that has long been replaced. Only the receipt for the one that last worked is of use.
+	if got, known := answer.Identity.Receipt, c.snapshot().Relays; got == nil || id.Receipt != nil && len(known) > 0 && got.Relay != known[0].Key {
+		answer.Identity.Receipt = id.Receipt
+	}
 	c.update(func() {
 		if c.wallet.Identity.Seed == id.Seed {
 			c.wallet.Identity = c.wallet.Identity.Updated(answer.Identity)
