@@ -14,3 +14,8 @@
 An honest portal keeps a consent only in memory, so a thief has those of relays that attach after the theft, or were attached then. Invented tags were not tested.
 
 **Test.** `TestAnOldConsentHoldsUpNoVerdict`, which is marked.
+
+## With revision 5, on paper
+
+The challenge needs no new state if relays stop signing the timeless consent altogether. The ledger would take either form, and a thief would have none from a relay that had only ever run revision 5.
+It was not built. A portal of revision 4 refuses a relay that gives no timeless consent, and a thief can pose as one, so the relay must go by the roster's least revision, which it may not have yet when it attaches. Each failover would also wait for the council's word and then the relay's before the sibling could claim it. A mistake in either replaces sound relays.

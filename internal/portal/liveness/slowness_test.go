@@ -414,3 +414,20 @@ func TestASlowPortalStillGivesUpARelayThatHasDied(t *testing.T) {
 	}
 	b.loses(b.relays[0], liveness.Gone, 0, bound+timing.Failover)
 }
+
+// Bug 5644. The link has become slow too, so handshakes seem to meet a queue, and later ones overtake those that are sent again.
+func TestALinkThatBecomesSlowAndLossyLosesNoRelay(t *testing.T) {
+	for _, reserve := range []bool{true, false} {
+		b := newBench(t, 20, sibling)
+		for i, r := range b.relays {
+			r.reserve = reserve
+			b.list(i)
+		}
+		b.wait(s, b.relays...)
+		for _, r := range b.relays {
+			r.loss, r.rtt = 0.05, 440*ms
+		}
+		b.wait(10*time.Minute, b.relays...)
+		b.noneLost()
+	}
+}
