@@ -142,7 +142,7 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 // A Backup is what a copy of a data directory can prove, and the blocks that have been added to that.
 type Backup struct {
 	extract *ledger.Extract
-	from    mark      // to which the copy had come
+	from    *mark     // to which the copy had come; nil if it cannot be read, so that no log is taken to know more
 	end     mark      // and the extract has
 	damage  error     // see ledger.Copy
 	added   int64     // blocks
@@ -159,7 +159,7 @@ func OpenBackup(path string, n *record.Network) (*Backup, error) {
 		return nil, err
 	}
 	c, err := ledger.ReadCopy(dir, Chain(known), ConsensusKeys(n.Roster()))
-	return &Backup{extract: c.Extract, from: mark{known.Roster().Era, c.Reached}, damage: c.Damage, loss: errUnasked}, err
+	return &Backup{extract: c.Extract, from: &mark{known.Roster().Era, c.Reached}, damage: c.Damage, loss: errUnasked}, err
 }
 
 // origin makes an origin file, with all that the council has published since.

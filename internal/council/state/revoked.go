@@ -92,6 +92,17 @@ func (s *State) Unreported(id uint16, operator record.Key, some []record.Hash) [
 	})
 }
 
+// NeverReported is Unreported for all that a member has, and returns as many as it may have unconfirmed.
+// Once the oldest have begun to make way it returns none, or those would push out the newest.
+func (s *State) NeverReported(id uint16, operator record.Key, all []record.Hash) []record.Hash {
+	recent := map[record.Hash]bool{}
+	for _, h := range s.recentlyRevoked(operator) {
+		recent[h] = true
+	}
+	all = slices.DeleteFunc(slices.Clone(all), func(h record.Hash) bool { return recent[h] })
+	return s.Unreported(id, operator, all[:min(len(all), maxUnconfirmed, maxRecentlyRevoked-len(recent))])
+}
+
 func (s *State) applyRevoked(r *RevokedReport) Outcome {
 	reporter := s.members[r.Member]
 	if reporter == nil || !s.Follows(seating.Revision5Rules) {

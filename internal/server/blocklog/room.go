@@ -4,24 +4,25 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A witness cannot know how old the operators' backups are. So it drops a member's blocks only once it has a
 // later snapshot from that member, which is as good as a backup. It asks for one when the member's share of its room runs low.
-// So it does if its disk is new or a copy, since the witnesses that have the earlier blocks may be replaced in their turn.
+// So it does if its disk is new or a copy, or another witness has left, since those that have the earlier blocks may go in their turn.
 // That should not wait for the council's next snapshot, so it takes the last one, with the blocks since.
 
 const (
 	snapshotFile = "snapshot" // in a member's folder; it has parcels too
 	arrivingFile = "snapshot-arriving"
-	rootedFile   = "rooted" // a stamp: this disk has had a snapshot, or was there when the network began
-
-	// youngBlocks is how many a network has while it begins. A member gives a new witness so many.
-	youngBlocks = 1024
+	rootedFile   = "rooted"       // a stamp: this disk has had a snapshot
+	amongFile    = "rooted-among" // the witnesses that there were then
 
 	// maxBytes bounds the logs of the present members. They aim at a quarter of that, or at half of the room that the disk has for them.
 	maxBytes = 32 << 30
@@ -63,10 +64,11 @@ func exists(path string) bool {
 // review measures the room now and then, as a member adds bytes. It fails if that has none left, and begins a trade long before.
 func (l *Log) review(t *tail, added int64) error {
 	t.slack -= added
-	if t.slack > 0 && time.Since(t.reviewed) < reviewEvery {
+	roster := l.roster()
+	if t.slack > 0 && time.Since(t.reviewed) < reviewEvery && roster.Version == t.version {
 		return nil
 	}
-	members, own, total := l.roster().Members, shareOf(t.folder), int64(0)
+	members, own, total := roster.Members, shareOf(t.folder), int64(0)
 	for _, m := range members {
 		s := shareOf(l.folder(m.ID))
 		total += s.blocks + s.snapshot
@@ -79,24 +81,51 @@ func (l *Log) review(t *tail, added int64) error {
 		aim, most = min(aim, (free+total)/2), min(most, (free+total)*3/2)
 	}
 	has, count := own.blocks+own.snapshot, int64(len(members))
-	switch rooted := filepath.Join(t.folder, rootedFile); {
+	among := witnessesOf(roster)
+	switch rooted := t.isRooted(among); {
 	case t.trade.Load() != nil:
 	case has > aim/count && own.blocks > own.snapshot && len(own.files) > 1:
-		t.trade.Store(&trade{old: own.files[:len(own.files)-1], most: most / count / 2})
-	case !exists(rooted) || host.Copied(rooted):
-		t.trade.Store(&trade{want: control.Soonest, most: most / count / 2})
+		t.trade.Store(&trade{among: among, old: own.files[:len(own.files)-1], most: most / count / 2})
+	case !rooted:
+		t.trade.Store(&trade{among: among, want: control.Soonest, most: most / count / 2})
 	}
 	left := most/count - has - added
-	t.slack, t.reviewed = min(left/2, 8*fileBytes), time.Now()
+	t.slack, t.reviewed, t.version = min(left/2, 8*fileBytes), time.Now(), roster.Version
 	if left < 0 {
 		return ErrFull
 	}
 	return nil
 }
 
+// witnessesOf returns a line for each.
+func witnessesOf(r *record.Roster) (lines []string) {
+	for _, p := range r.Portals {
+		lines = append(lines, p.Key.String())
+	}
+	for _, g := range r.Gateways {
+		lines = append(lines, g.URL)
+	}
+	return lines
+}
+
+// isRooted reports whether this disk has had a snapshot since any witness left. If not it removes the stamp, which operators wait for.
+func (t *tail) isRooted(among []string) bool {
+	stamp := filepath.Join(t.folder, rootedFile)
+	then, err := os.ReadFile(filepath.Join(t.folder, amongFile))
+	hasLeft := func(witness string) bool { return !slices.Contains(among, witness) }
+	if err == nil && exists(stamp) && !host.Copied(stamp) && !slices.ContainsFunc(strings.Fields(string(then)), hasLeft) {
+		if len(among) > len(strings.Fields(string(then))) { // A newcomer may leave too. If this fails, that goes unnoticed.
+			_ = host.WriteFile(filepath.Join(t.folder, amongFile), []byte(strings.Join(among, "\n")), 0o600)
+		}
+		return true
+	}
+	os.Remove(stamp) // or else at the next review
+	return false
+}
+
 // A trade is of some files, or none, for a snapshot. They were closed before it was asked for, so that covers them whatever their names say.
 type trade struct {
-	old        []string
+	old, among []string // see amongFile
 	want       control.Place
 	size, most int64 // of what has come, and the most that may
 }
@@ -113,10 +142,6 @@ func (l *Log) Wants(member uint16) *control.Place {
 func (t *tail) take(p *control.Piece) {
 	present := t.trade.Load()
 	if p == nil || present == nil || p.For != present.want {
-		return
-	}
-	if p.For == control.Soonest && p.Next.Era == 0 && p.Next.Height <= youngBlocks {
-		t.endTrade(nil)
 		return
 	}
 	next, arriving := *present, filepath.Join(t.folder, arrivingFile)
@@ -137,16 +162,17 @@ func (t *tail) take(p *control.Piece) {
 		t.trade.Store(nil)
 		return
 	}
-	t.endTrade(next.old)
+	t.endTrade(&next)
 }
 
 // endTrade drops some files. What it fails to do is left for the next trade.
-func (t *tail) endTrade(old []string) {
-	for _, name := range old {
+func (t *tail) endTrade(done *trade) {
+	for _, name := range done.old {
 		os.Remove(filepath.Join(t.folder, name))
 	}
 	t.trade.Store(nil)
-	if host.Stamp(filepath.Join(t.folder, rootedFile)) == nil {
+	noted := host.WriteFile(filepath.Join(t.folder, amongFile), []byte(strings.Join(done.among, "\n")), 0o600)
+	if noted == nil && host.Stamp(filepath.Join(t.folder, rootedFile)) == nil {
 		t.slack = 0
 	}
 }
