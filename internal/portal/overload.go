@@ -146,7 +146,7 @@ func (p *portal) noteStrain(strained bool) {
 	if !strained {
 		p.strained.Store(nil)
 	} else if p.strained.Load() == nil {
-		p.Log.Warn("the portal is short of processors, so people are sent to others; give it more, or add a portal")
+		p.Log.Warn("the portal is short of processors, so its relays may move to others; give it more, or add a portal")
 		p.strained.Store(new(time.Now()))
 		host.Wake(p.outbox.news)
 	}

@@ -196,7 +196,7 @@ func (s *State) Failing(key, portal Key) {
 // The set is not part of a snapshot.
 func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 
-// SetStrained says which portals are short of processors. Their relays are drawn only if the operator has no other
+// SetStrained says, under Revision4Rules, which portals are short of processors. Their relays are drawn only if the operator has no other
 // as good, and their open homes come after those that are merely full, but stay open. The set is not part of a snapshot.
 func (s *State) SetStrained(portals map[Key]bool) { s.strained = portals }
 

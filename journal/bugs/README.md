@@ -827,3 +827,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4651](4651-escrows-were-lost-in-a-restart.md) Escrows were lost when the council restarted.
 - [5562](5562-calls-on-a-distant-line.md) A late opener was timed as a round trip, and calls kept to a frozen connection (5563).
 - [5644](5644-a-lossy-link-and-no-excuse.md) A relay in reserve was given up for a lossy link.
+- [4431](4431-strain-steered-people.md) Straining portals steered people.

@@ -60,7 +60,7 @@ func (f *Feed) Silent(s *state.State, id uint16) (silent state.Portals) {
 			silent = append(silent, p.Key)
 		case info.unsaving.Load() && s.Follows(seating.Revision5Rules):
 			silent = append(silent, state.UnsavingMark(p.Key))
-		case info.strained.Load() && s.Follows(seating.Revision4Rules):
+		case info.strained.Load() && s.HeedsStrain():
 			silent = append(silent, state.StrainMark(p.Key))
 		}
 	}

@@ -50,10 +50,16 @@ func StrainMark(portal record.Key) record.Key {
 	return record.Key(record.Sum("a strained portal", portal[:]))
 }
 
+// HeedsStrain reports whether strained portals are put last, as they were only under revision 4's rules. Anyone can strain
+// a portal, and could so steer people to its own relays at the others.
+func (s *State) HeedsStrain() bool {
+	return s.Follows(seating.Revision4Rules) && !s.Follows(seating.Revision5Rules)
+}
+
 // strainedPortals returns those that a majority of members find strained or do not hear, unless none finds them strained.
 // Relays are drawn within an operator, so it is each operator's portals that must be few: see control.MayAvoid.
 func (s *State) strainedPortals() map[seating.Key]bool {
-	if !s.Follows(seating.Revision4Rules) {
+	if !s.HeedsStrain() {
 		return nil
 	}
 	roster := s.network.Roster()

@@ -7,6 +7,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/seating"
 )
 
 func TestSilenceTakesAMajority(t *testing.T) {
@@ -50,6 +51,7 @@ func listing(list ...record.Key) func(*MemberReport) {
 // Relays are drawn within an operator, so a flood at all its portals but one would give that one's relays all of its homes.
 func TestStrainCountsOnlyAtAFewOfEachOperatorsPortals(t *testing.T) {
 	x := tableOfOperators(t, 0, 1, 1, 1, 2, 2, 2, 2, 2, 2)
+	x.seating.Upgrade(seating.Revision4Rules)
 	for _, c := range []struct {
 		what     string
 		strained []int
@@ -70,9 +72,18 @@ func TestStrainCountsOnlyAtAFewOfEachOperatorsPortals(t *testing.T) {
 	}
 }
 
+// Bug 4431.
+func TestStrainSteersNobody(t *testing.T) {
+	x := tableOfOperators(t, 0, 0)
+	if x.say(listing(StrainMark(keyOf("portal", 0))), 1, 2, 3, 4); len(x.strainedPortals()) > 0 {
+		t.Error("the other portal's relays come first")
+	}
+}
+
 func TestStrainTakesAMajorityAndCountsOnlyAtAFewPortals(t *testing.T) {
 	x, portal := tableOfOperators(t, 0, 0), keyOf("portal", 0)
 	mark := StrainMark(portal)
+	x.seating.Upgrade(seating.Revision4Rules)
 	if x.say(listing(mark, mark, mark), 1, 2); len(x.strainedPortals()) > 0 {
 		t.Error("half of the members decided it")
 	}
