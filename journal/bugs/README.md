@@ -829,3 +829,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5522](5522-one-fast-clock-set-the-time.md) After the fix of 4704, one fast clock set the time of a small council.
 - [5644](5644-a-lossy-link-and-no-excuse.md) A relay in reserve was given up for a lossy link.
 - [4431](4431-strain-steered-people.md) Straining portals steered people.
+- [5564](5564-witnesses-counted-stun-otherwise.md) Members heard STUN when clients did not, so people paid.
