@@ -16,7 +16,7 @@ type Lobby struct {
 // NewLobby returns a Lobby with some places for each processor. See [Gate] for burst.
 // A job that has a place keeps it for as long as its caller waits. So a server whose threads only wake late refuses nobody.
 func NewLobby(places, burst int) *Lobby {
-	l, room := &Lobby{gate: Gate{Burst: burst}, places: quota.NewPool(int64(places * processors))}, Room{Jobs: places * processors, Wait: maxRun}
+	l, room := &Lobby{gate: Gate{Burst: burst}, places: quota.NewPool(int64(places * processors))}, Room{places * processors, maxRun}
 	l.gate.queue.known.room, l.gate.queue.unknown.room = room, room
 	return l
 }

@@ -28,8 +28,6 @@ const (
 	openingTurn = 8
 	// openingWait bounds the Room of such jobs. Their senders have yet to invest anything, so they had better wait at home.
 	openingWait = 2 * time.Second
-	// An overload is over once nobody has been refused for calmAfter.
-	calmAfter = time.Second
 )
 
 type job struct {
@@ -66,7 +64,7 @@ func (q *queue) classOf(p Priority) *class {
 }
 
 func (q *queue) makeRoom(r Room) {
-	q.known.room, q.opening.room = r, Room{Jobs: r.Jobs, Wait: min(r.Wait, openingWait)}
+	q.known.room, q.opening.room = r, Room{r.Jobs, min(r.Wait, openingWait)}
 }
 
 // add queues a job, and returns any that are refused.
@@ -92,12 +90,11 @@ func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 	for c.byAge.Len() > 0 {
 		oldest := c.byAge.Front().Value.(*job)
 		passed := q.turn-oldest.turn >= maxPassed || q.ran-oldest.ran >= maxRun
-		overdue := passed && now.Sub(oldest.arrived) >= max(maxWait, c.wait(now))
+		overdue := passed && now.Sub(oldest.arrived) >= max(maxWait, c.room.Wait)
 		if !overdue && c.byAge.Len() <= max(maxWaiting, c.room.Jobs) {
 			break
 		}
 		c.remove(oldest)
-		c.noteRefusal(now)
 		refused = append(refused, oldest)
 	}
 	return refused
@@ -105,28 +102,12 @@ func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 
 // A class is the jobs that are Known, those that are also Opening, or the rest.
 type class struct {
-	backlog           Backlog // its own, so that a flood of strangers puts off nobody else
-	room              Room
-	refusing, refused time.Time          // since when it has been, with no gap of calmAfter; and when it last did
-	owners            quota.Node[ranked] // each owner's jobs, by rank
-	byAge             list.List          // of *job, oldest first
-	arrivals          uint64
-	roundRobin        bool // the last turn went by round robin
-}
-
-func (c *class) noteRefusal(now time.Time) {
-	if now.Sub(c.refused) > calmAfter {
-		c.refusing = now
-	}
-	c.refused = now
-}
-
-// wait returns how long its room lets a job wait: see [Room].
-func (c *class) wait(now time.Time) time.Duration {
-	if c.room.OnlyBursts && now.Sub(c.refused) <= calmAfter && c.refused.Sub(c.refusing) > c.room.Wait {
-		return 0
-	}
-	return c.room.Wait
+	backlog    Backlog // its own, so that a flood of strangers puts off nobody else
+	room       Room
+	owners     quota.Node[ranked] // each owner's jobs, by rank
+	byAge      list.List          // of *job, oldest first
+	arrivals   uint64
+	roundRobin bool // the last turn went by round robin
 }
 
 // or returns a lesser class, if that has jobs and either c has none or the turn is its own.

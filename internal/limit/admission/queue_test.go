@@ -204,30 +204,3 @@ func TestAFloodOfFollowUpsCannotKeepEveryoneFromBeginning(t *testing.T) {
 		t.Errorf("%d of 8,000 turns began a series", got)
 	}
 }
-
-func TestRoomForABurstIsNotKeptForALastingOverload(t *testing.T) {
-	var s server
-	s.unknown.room = Room{Jobs: 1 << 15, Wait: 2 * time.Second, OnlyBursts: true}
-	come := func(each, ticks int) {
-		for range ticks {
-			var crowd []Priority
-			for i := range each {
-				crowd = append(crowd, Priority{Owner: quota.Owner{fmt.Sprint(s.now, i)}})
-			}
-			s.tick(crowd...)
-		}
-	}
-	for range 2 {
-		s.refused = nil
-		come(1500, 1)
-		if come(0, 2000); len(s.refused) > 0 {
-			t.Fatalf("%d of a burst were refused", len(s.refused))
-		}
-		come(3, 5000)
-		s.served, s.longest = nil, 0
-		if come(3, 2000); s.longest > 300*time.Millisecond || len(s.served) != 2000 {
-			t.Fatalf("it served %d, and someone waited %v", len(s.served), s.longest)
-		}
-		come(0, 2000)
-	}
-}

@@ -27,7 +27,7 @@ import (
 // the server is idle, and then using them all at once.
 
 // room lets a wave wait its turn. It takes a second or two to work off, and whoever is refused only comes back, after longer.
-var room = admission.Room{Jobs: 8192, Wait: timing.DoorWait, OnlyBursts: true}
+var room = admission.Room{Jobs: 8192, Wait: timing.DoorWait}
 
 const (
 	// maxRefusals is how many requests in a row are refused on one connection before it is closed, since refusing a connection costs less.
