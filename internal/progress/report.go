@@ -40,14 +40,16 @@ func (r Report) In(l phrase.Language) string {
 
 func reportFile(dir string) string { return filepath.Join(dir, "status.json") }
 
-// writeReport replaces the report in the client's directory. It neither syncs nor fails: a full
-// disk must not stop the client, and no report is better than an old one.
-func writeReport(dir string, r Report) {
+// writeReport replaces the report in the client's directory. It does not sync, since a full disk must not stop
+// the client, and no report is better than an old one. It returns how soon to write again.
+func writeReport(dir string, r Report) time.Duration {
 	file := reportFile(dir)
 	data, err := json.Marshal(r)
 	if err != nil || os.WriteFile(file+".new", data, 0o600) != nil || os.Rename(file+".new", file) != nil {
 		os.Remove(file)
+		return time.Second
 	}
+	return renewEvery
 }
 
 // ReportStopped is for a process that holds a client's directory, and offers no proxy. It would otherwise seem to be the last client.

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/server/blocklog"
 	"example.com/hopscotch/internal/server/directory"
 )
@@ -178,8 +179,8 @@ func (r *Restore) hangUp() {
 func (r *Restore) gather(ctx context.Context, f *findings) (err error) {
 	n := r.Source.Network
 	if f.backup == nil && !r.Unchecked && isDir(r.Backup) {
-		if f.backup, err = OpenBackup(r.Backup, n); err != nil {
-			return err
+		if f.backup, err = OpenBackup(r.Backup, n); err != nil { // A witness's snapshot is as good.
+			f.backup = &Backup{end: mark{height: -1}, damage: err, loss: err}
 		}
 	}
 	fmt.Fprintln(r.Out, "Asking the portals and gateways what followed the backup.")
@@ -188,16 +189,21 @@ func (r *Restore) gather(ctx context.Context, f *findings) (err error) {
 	if b == nil {
 		return nil
 	}
-	if err := r.extend(ctx, f.logs, b, b.extract); err != nil {
-		return err
+	if b.extract != nil {
+		if err := r.extend(ctx, f.logs, b, b.extract); err != nil {
+			return err
+		}
 	}
 	for offer := range f.logs.snapshots(ctx, b) {
 		if x := offer.fetch(ctx, n, b.end); x != nil {
-			fmt.Fprintf(r.Out, "The logs do not reach back to the backup, but %v has a snapshot that leads to block %d.\n", offer.source, x.Height())
+			fmt.Fprintf(r.Out, "The backup is of no use, or the logs do not reach back to it. But %v has a snapshot that leads to block %d.\n", offer.source, x.Height())
 			if err := r.extend(ctx, f.logs, b, x); err != nil {
 				return err
 			}
 		}
+	}
+	if b.extract == nil {
+		return fmt.Errorf("%w\nNo portal or gateway that answered has a snapshot to take its place", b.damage)
 	}
 	if b.loss != nil && b.damage != nil {
 		b.loss = fmt.Errorf("%w\nThe backup is damaged, so try another copy: %w", b.loss, b.damage)
@@ -213,7 +219,7 @@ func (r *Restore) extend(ctx context.Context, l *logs, b *Backup, from *ledger.E
 	}
 	b.extract, b.added, b.until, b.end = x, b.added+added, s.Now(), mark{s.Network().Roster().Era, x.Height()}
 	_ = l.network.Extend(s.Network().Rosters(0)...) // or else Recall says so
-	b.loss = r.prove(l, x, s, b.from)
+	b.loss = r.prove(l, x, s, *cmp.Or(b.from, &b.end))
 	return nil
 }
 
@@ -328,6 +334,10 @@ func (r *Restore) declare(ctx context.Context, origin []byte, made *recipe) erro
 	fmt.Fprintf(r.Out, "Declared era %d, named %v, from origin %v.\n", next.Era, next.EraName, next.Origin)
 	if next.Whole != nil {
 		fmt.Fprintln(r.Out, "Nothing is lost: every identity keeps its home, and every voucher stays good.")
+		bare, _ := splitOrigin(origin)
+		if s, err := state.Load(r.Source.Network, bare); err != nil || !s.Follows(seating.Revision5Rules) {
+			fmt.Fprintln(r.Out, "But revision 4 logged no revocations of private links. Only their relays know of those since the backup.")
+		}
 	} else {
 		fmt.Fprintln(r.Out, "Whatever followed the origin is lost. So every unspent voucher is void, and homes get no successor for some days.")
 	}

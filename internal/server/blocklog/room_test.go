@@ -9,45 +9,46 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
-// beginAt has a new log hear how far the council has come.
-func beginAt(t *testing.T, l *Log, tip control.Place) {
-	add(t, l, 1, 0, 1, nil)
-	if err := l.Append(1, 0, control.Parcel{Piece: &control.Piece{For: control.Soonest, Next: tip}}); err != nil {
+// Bugs 4406 and 5445.
+func TestALogIsRootedOnlyByASnapshotSinceAnyWitnessLeft(t *testing.T) {
+	l, copied := open(t.TempDir()), t.TempDir()
+	roster := *l.roster()
+	roster.Portals = []record.Portal{{Key: record.Key{1}}}
+	expect := func(when string, l *Log, rooted bool) {
+		t.Helper()
+		l.roster = func() *record.Roster { return new(roster) }
+		add(t, l, 1, 0, 1, nil)
+		if has := exists(filepath.Join(l.folder(1), rootedFile)); has != rooted || (l.Wants(1) == nil) != rooted {
+			t.Fatalf("%s it is rooted: %v, and wants %v", when, has, l.Wants(1))
+		}
+	}
+	expect("at first", l, false)
+	l.Append(1, 0, control.Parcel{Piece: &control.Piece{For: control.Soonest, Next: control.Place{Height: 9}}})
+	expect("in a young network", l, false)
+	give(t, l, []byte("all"), true)
+	expect("with a snapshot", l, true)
+	expect("after a restart", open(l.dir), true)
+	time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
+	if err := os.CopyFS(copied, os.DirFS(l.dir)); err != nil {
 		t.Fatal(err)
 	}
-}
-
-// Bug 4406.
-func TestOnlyALogThatHasMissedTheBeginningWantsASnapshot(t *testing.T) {
-	for tip, wants := range map[control.Place]bool{{Height: 9}: false, {Height: 9000}: true, {Era: 7, Height: 9}: true} {
-		l, copied := open(t.TempDir()), t.TempDir()
-		beginAt(t, l, tip)
-		if got := l.Wants(1); (got != nil) != wants || wants && *got != tip {
-			t.Fatalf("at %v it wants %v", tip, got)
-		}
-		if wants {
-			give(t, l, []byte("all"), true)
-		}
-		time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
-		if err := os.CopyFS(copied, os.DirFS(l.dir)); err != nil {
-			t.Fatal(err)
-		}
-		for dir, wants := range map[string]bool{l.dir: false, copied: true} {
-			l := open(dir)
-			if add(t, l, 1, 0, 1, nil); (l.Wants(1) != nil) != wants {
-				t.Errorf("after a restart it wants %v; it is a copy: %v", l.Wants(1), wants)
-			}
-		}
-	}
+	expect("as a copy", open(copied), false)
+	roster.Version, roster.Portals = 1, append(roster.Portals, record.Portal{Key: record.Key{2}})
+	expect("with one more witness", l, true)
+	roster.Version, roster.Portals = 2, roster.Portals[:1]
+	expect("once that has left", l, false)
 }
 
 // crowded returns a log that has 12 of the first member's 16 MiB, in three files.
 func crowded(t *testing.T) *Log {
 	l := open(t.TempDir())
 	l.limit = 32 << 20
-	beginAt(t, l, control.Place{Height: 1})
+	add(t, l, 1, 0, 1, nil)
+	give(t, l, nil, true)
+	os.Remove(filepath.Join(l.folder(1), snapshotFile))
 	for n := range uint64(12) {
 		add(t, l, 1, 0, 1+n, megabyte(n))
 	}
