@@ -403,6 +403,7 @@ Read these first.
 - [5280](5280-the-time-that-a-portal-could-not-watch.md) A late portal makes up only for the time that it could not watch, and finds a death in 6 to 7 s and not 32 to 41.
 - [5281](5281-trials-end-when-people-ask.md) A trial ends when its people ask about its relay, since the ledger cannot time it. Prepared homes gained nothing, and are gone.
 - [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
+- [5601](5601-overload-measured-again.md) A crowd drains through saturated gateways and portals. A gateway still misses 80% at ten times its capacity.
 - [5600](5600-countersigned-fronts.md) The council countersigns fronts, in its ledger. A design without it failed on paper.
 
 ## The whole country

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
@@ -126,5 +127,19 @@ func TestTwoGuardsThatAreBothLateLoseTheirPlaces(t *testing.T) {
 		if total > maxHeldByGuards+maxAlone+time.Second {
 			t.Errorf("by answering after %v they held requests for %v", late, total)
 		}
+	}
+}
+
+func TestTwoGuardsThatAreBothLateGainTwoSecondsInAll(t *testing.T) {
+	knownbug.Open(t, 3522, "they held")
+	const prompt, requests, without = 150 * time.Millisecond, 4, usuallyLate + 550*time.Millisecond
+	g, v := sixGateways()
+	var total time.Duration
+	for range requests {
+		_, took := plead(g, &v, map[string]time.Duration{"a": 2 * time.Second, "b": 2 * time.Second, "c": prompt})
+		total += took
+	}
+	if total > requests*(without+prompt)+timing.DoorWait {
+		t.Errorf("they held %d requests for %v", requests, total)
 	}
 }

@@ -15,4 +15,4 @@
 
 **Open.** The 10 s. To ask a third sooner costs every late person a handshake, which is what the grace was built to spare.
 
-**Tests.** `TestTwoGuardsThatTakeTurnsGainTwoSecondsInAll` has lost its mark. `TestTwoGuardsThatAreBothLateLoseTheirPlaces`.
+**Tests.** `TestTwoGuardsThatTakeTurnsGainTwoSecondsInAll` has lost its mark. `TestTwoGuardsThatAreBothLateLoseTheirPlaces`. `TestTwoGuardsThatAreBothLateGainTwoSecondsInAll` is marked.
