@@ -16,7 +16,7 @@ func TestAGuessedClockDoesNotDateTheStart(t *testing.T) {
 		d := uplink.Decision{Time: now.Add(-behind), Guessed: true}
 		r := &relay{clock: h.NewClock()}
 		r.takeTime(&d, time.Now())
-		if from := r.notBefore(); from.IsZero() != (behind != 0) {
+		if from := r.notBefore(); !from.IsZero() {
 			t.Errorf("with a portal %v behind, it answers flights from %v", behind, from)
 		}
 	}

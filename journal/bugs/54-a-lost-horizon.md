@@ -14,4 +14,4 @@
 
 **Its cost.** With the council down, and both a relay and its portal rebooted with right clocks, people must look the relay up before it answers them. So they need a gateway and a client of revision 5, and the relay must be able to register ([2041](2041-no-council-and-two-lost-disks.md)).
 
-**Tests.** `TestARelayFromASnapshotAnswersNoFlightTwice`, `TestARelayWithNoDiskAnswersNoFlightTwice`. `TestARelayBelievesNoPortalsOwnClock` used to demand an answer if the clocks agreed.
+**Tests.** `TestARelayFromASnapshotAnswersNoFlightTwice`, `TestARelayWithNoDiskAnswersNoFlightTwice`. `TestARelayBelievesNoPortalsOwnClock` and `TestAGuessedClockDoesNotDateTheStart` used to demand an answer if the clocks agreed.
