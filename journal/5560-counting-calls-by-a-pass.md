@@ -33,7 +33,7 @@ Nothing is stored. A lost disk, a restart or a restore only resets the counts. A
 
 ## At the exit
 
-Datagrams to silent targets were limited for each session, of which one puzzle buys any number, and attempts to connect not at all. A limit for each client's address would not do either: a relay gives the first four connections of an address unlinkable names, and each reconnection a new one. So the supply is the relay's, and sessions draw on it by turns. What is answered goes back to its session, so browsing draws almost nothing. The kernel still repeats each attempt up to five times.
+Datagrams to silent targets were limited for each session, of which one puzzle buys any number, and attempts to connect not at all. A limit for each client's address would not do either: a relay gives the first four connections of an address unlinkable names, and each reconnection a new one. So the supply is the relay's, and sessions draw on it by turns. What is answered is given back ([5565](bugs/5565-a-wave-drained-the-knocks.md)), so browsing draws almost nothing. The kernel still repeats each attempt up to five times.
 
 ## Measured
 

@@ -830,3 +830,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5644](5644-a-lossy-link-and-no-excuse.md) A relay in reserve was given up for a lossy link.
 - [4431](4431-strain-steered-people.md) Straining portals steered people.
 - [5564](5564-witnesses-counted-stun-otherwise.md) Members heard STUN when clients did not, so people paid.
+- [5565](5565-a-wave-drained-the-knocks.md) New sessions kept what was answered, and drained their relay's supply.

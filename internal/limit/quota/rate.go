@@ -45,6 +45,9 @@ func NewRateWithBurst(perSecond, burst int64) *Rate {
 // Allow passes n bytes, at most MaxPiece, if they need not wait.
 func (r *Rate) Allow(n int) bool { return r == nil || r.limiter.AllowN(time.Now(), n) }
 
+// Refund takes back n bytes that were passed.
+func (r *Rate) Refund(n int) { r.limiter.AllowN(time.Now(), -n) }
+
 // Wait returns once owner may pass n bytes, or ctx has ended.
 func (r *Rate) Wait(ctx context.Context, owner Owner, n int) error {
 	for ; r != nil && n > 0; n -= MaxPiece {

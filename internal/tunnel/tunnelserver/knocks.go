@@ -82,9 +82,13 @@ func (k *Knocks) Take(ctx context.Context) error {
 	}
 }
 
-// Answered gives back one that was taken.
+// Answered gives back one that was taken. The session keeps it only while the supply is empty, since a flood would then have it.
 func (k *Knocks) Answered() {
 	if k == nil {
+		return
+	}
+	if supply := k.from.of(k.origin()); supply.Allow(knockSize) {
+		supply.Refund(2 * knockSize)
 		return
 	}
 	select {

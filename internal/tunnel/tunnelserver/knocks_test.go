@@ -61,3 +61,30 @@ func TestSessionsThatKnockInVainGainNothingByNumberAndStarveNobody(t *testing.T)
 		})
 	}
 }
+
+// Bug 5565. Each page has 30 hosts, and all answer.
+func TestAWaveOfNewSessionsWaitsForNoKnock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from := newSupplies()
+		var hosts sync.WaitGroup
+		var longest atomic.Int64
+		for i := range 300 {
+			origin := Origin{Relay: quota.Owner{"relay"}, Client: quota.Owner{fmt.Sprint(i)}}
+			k, began := &Knocks{make(chan struct{}, maxStreams), "", func() Origin { return origin }, from}, time.Now()
+			for range 30 {
+				hosts.Go(func() {
+					k.Take(t.Context())
+					if wait := time.Since(began); wait > 0 {
+						longest.Store(int64(wait))
+					}
+					time.Sleep(100 * time.Millisecond)
+					k.Answered()
+				})
+			}
+			time.Sleep(time.Second / 300)
+		}
+		if hosts.Wait(); longest.Load() > 0 {
+			t.Errorf("the last waited %v", time.Duration(longest.Load()))
+		}
+	})
+}
