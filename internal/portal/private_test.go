@@ -74,7 +74,7 @@ func TestARelayThatCannotReadItsKeyServesNoOldLink(t *testing.T) {
 	})
 }
 
-func TestAPrivateLinkHasTheFrontsThatAGatewayHasSigned(t *testing.T) {
+func TestAPrivateLinkHasTheFrontsThatTheCouncilHasCountersigned(t *testing.T) {
 	inWorldOf(t, 1, func(w *world) {
 		r, n, gateway := w.newPrivateRelay(), w.portals[0].Network, recordtest.Seed("gateway").Signer()
 		next := *n.Roster()
@@ -89,6 +89,9 @@ func TestAPrivateLinkHasTheFrontsThatAGatewayHasSigned(t *testing.T) {
 			if signed, err := n.SignFronts(gateway, fronts, time.Now()); err != nil || !n.AddFronts(signed) {
 				w.Fatal("the front was refused: ", err)
 			}
+			council := recordtest.New(w.roster)
+			council.Network = n
+			council.Countersign()
 			w.await("a link with "+url, time.Minute, func() bool {
 				link, _ := relay.PrivateLink(r.Dir, recordtest.Seed("private"))
 				return slices.Equal(link.Gateways, fronts)

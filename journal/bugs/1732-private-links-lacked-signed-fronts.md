@@ -10,4 +10,4 @@
 
 **Cost.** That request.
 
-**Test.** `TestAPrivateLinkHasTheFrontsThatAGatewayHasSigned`.
+**Test.** `TestAPrivateLinkHasTheFrontsThatTheCouncilHasCountersigned`.

@@ -42,14 +42,18 @@ type allFronts struct {
 func frontsOf(n *record.Network) allFronts { return allFronts{n.Fronts(), n.Countersigned()} }
 
 func (a *allFronts) Code(c *wire.Codec) {
-	wire.List(c, &a.signed, record.MaxGateways)
-	record.CodeLast(c, &a.countersigned)
+	a.codeSigned(c)
+	if c.More() {
+		wire.Option(c, &a.countersigned)
+	}
 }
+
+func (a *allFronts) codeSigned(c *wire.Codec) { wire.List(c, &a.signed, record.MaxGateways) }
 
 // hash leaves out the votes, which differ between portals.
 func (a allFronts) hash() record.Hash {
 	agreed := a.countersigned.Hash()
-	return record.Sum("all fronts", wire.Marshal(&allFronts{signed: a.signed}), agreed[:])
+	return record.Sum("all fronts", wire.Marshal(wire.Func(a.codeSigned)), agreed[:])
 }
 
 func (a allFronts) same(b allFronts) bool {

@@ -70,7 +70,9 @@ func (update *Update) Code(c *wire.Codec) {
 	wire.List(c, &update.Rosters, MaxUpdateRosters)
 	wire.List(c, &update.Headers, MaxUpdateHeaders)
 	wire.List(c, &update.Fronts, record.MaxGateways)
-	record.CodeLast(c, &update.Countersigned)
+	if c.More() {
+		wire.Option(c, &update.Countersigned)
+	}
 }
 
 // AddFrontsTo gives a network the update's fronts, and reports whether any were news. Proposals are left out unless they are wanted.

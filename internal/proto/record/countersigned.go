@@ -41,13 +41,6 @@ func (s *Countersigned) Code(c *wire.Codec) {
 	wire.List(c, &s.Votes, MaxMembers)
 }
 
-// CodeLast codes one that may be nil at the end of a message, where a nil one takes no room.
-func CodeLast(c *wire.Codec, s **Countersigned) {
-	if *s != nil || c.Reading() && c.More() {
-		wire.Option(c, s)
-	}
-}
-
 // Hash names it, whoever has voted. That of nil is zero.
 func (s *Countersigned) Hash() Hash {
 	if s == nil {
