@@ -14,7 +14,7 @@ A portal that the members may not be hearing sends each gateway a signed pulse e
 | act | needs |
 |---|---|
 | end a peer's sessions | 5 s of refusals, and neither members nor gateways hear it. If one kind cannot be asked the other will do; if neither can, the sessions wait |
-| give up a silent relay | the searcher, the members and the gateways all miss its portal; the searcher's controls answer; and 25 s of that, which with the 20 s before a search are a starved relay's 45 |
+| give up a silent relay | the searcher, the members and the gateways all miss its portal; the searcher's controls answer; and 24 s of that, which with the time before a search are a starved relay's 45 |
 
 A lead now names the relay's portal, which the searcher takes from enough members to include an honest one.
 
@@ -38,6 +38,8 @@ A lead now names the relay's portal, which the searcher takes from enough member
 | Two searchers must agree | The same, and it needs three portals |
 | Wait the two minutes after every refusal | Each connection at a killed portal would hang that long, which two tests forbid |
 | Gateways pass on signed, dated pulses | That would stop a liar's delay, but needs clocks in an outage |
+
+**What failed.** At first a look in which the searcher doubted itself began the count again. A model that tested this on real processes saw 55 to 62 s in calm, 69 s after one pause of 2.5 s, and 197 and 275 s with one every 20 s. Such a look now just does not count, and a search takes one look fewer.
 
 ## What stays open
 

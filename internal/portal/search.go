@@ -20,6 +20,9 @@ import (
 // maxSearches bounds those in progress. The rest begin when clients ask again.
 const maxSearches = 512
 
+// searchRest is the time between two looks.
+const searchRest = time.Second
+
 // escrowOf returns what gives r's control.Escrow, under the council's key in a grant, or nil if that is not one of r's.
 // The caller holds p.mu, and must not when it calls the result.
 func (p *portal) escrowOf(r *relay, g record.Grant) func() []byte {
@@ -69,25 +72,27 @@ func (p *portal) search(ctx context.Context, key record.Key) {
 		return
 	}
 	p.peers.HasVanished(itsPortal) // to have the gateways asked
-	wait, began := timing.Failover-timing.SearchAfter, time.Now()
-	for end := began.Add(timing.Minute); time.Now().Before(end) && p.mayBeAtSibling(key); {
+	wait, missed := timing.Failover-timing.SearchAfter, time.Duration(0)
+	for end := time.Now().Add(timing.SilenceBound); time.Now().Before(end) && p.mayBeAtSibling(key); {
+		began := time.Now()
 		seen, refused := p.seek(ctx, &uplink.Look{Relay: key, Contact: contact, Wait: liveness.MaxLook})
-		vanished := p.peers.HasVanished(itsPortal)
+		took, vanished := min(time.Since(began), liveness.MaxLook)+searchRest, p.peers.HasVanished(itsPortal)
 		switch {
 		case refused:
-		case seen.Sighting == uplink.Reached || !vanished:
+		case seen.Sighting == uplink.Unsure: // This portal cannot show that it was running, or that its own line works.
+			took = 0
+		case seen.Sighting != uplink.Missed || !vanished:
 			host.Sleep(ctx, timing.WatchLife) // or its clients could have it dialled without a break
 			return
-		case seen.Sighting == uplink.Missed: // It may be starved, which only its own portal knew.
-			wait = liveness.StarvedWait - timing.SearchAfter
-		default: // This portal cannot show that its own line works.
-			began = time.Now()
+		default: // It may be starved, which only its own portal knew. That took longer than a rest to count as silent.
+			wait = liveness.StarvedWait - timing.SearchAfter - searchRest
 		}
-		if time.Since(began) >= wait && p.council.AgreedOn(key) != nil {
+		missed += took
+		if took > 0 && missed >= wait && p.council.AgreedOn(key) != nil {
 			events := control.Events{{Change: control.GivenUp, Relay: key, Asked: true}}
 			p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &events)})
 		}
-		if !host.Sleep(ctx, time.Second) {
+		if !host.Sleep(ctx, searchRest) {
 			return
 		}
 	}

@@ -60,6 +60,23 @@ func TestARelayThatLosesPowerWithItsPortalIsReplacedWithinTheMinute(t *testing.T
 	losePowerWithThePortal(t, testbed.Plan{})
 }
 
+// A look in which the searcher's own relays did not answer counts for nothing, and takes nothing from the others.
+func TestASearcherWhoseLineKeepsFailingStillGivesUpADeadRelay(t *testing.T) {
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{}, func(w *testbed.World) {
+		relay := w.People[0].Relay()
+		own := w.FirstPortal(relay)
+		testbed.Servers{own, relay}.PowerOff()
+		for range 5 {
+			time.Sleep(20 * time.Second)
+			heal := w.Between(w.Portals.But(own), w.Relays, memnet.Fault{Drop: true})
+			time.Sleep(3 * time.Second)
+			heal()
+		}
+		w.Expect(testbed.Cost{Revealed: 1, Successors: 1})
+	})
+}
+
 func TestARelayBehindNATThatLosesPowerWithItsPortalIsReplacedWithinTheMinute(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, 463, "has no successor")

@@ -6,7 +6,7 @@
 
 **Cause.** A sibling can search for such a relay only with its escrow ([463](463-a-sibling-searches.md)), which members kept in memory. In the trial all of them restart before the search has ended. Only the dead portal could have given the escrows again.
 
-**Fix.** Each member saves its escrows in one file when they change. A search also begins its count again, and no longer gives up for 15 s, when the searcher has been paused.
+**Fix.** Each member saves its escrows in one file when they change. A search also goes on when the searcher has been paused.
 
 **Not built.** Keeping them in the ledger, which would add 14 MB to every snapshot and an entry for each. They need no agreement.
 
