@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http/httptrace"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -207,10 +208,11 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 			c.evidence = a.Evidence + " " + c.shortage.String()
 			req.Evidence = c.evidence
 		}
-		c.offer(req)
+		delete(c.unspent, spare.Seed)
+		others := slices.DeleteFunc(c.mayBeSpent(a.Left), func(s wallet.Spare) bool { return s.Seed == spare.Seed })
 		c.start(a.ID, func(ctx context.Context) {
 			req.Avoid = a.Log.Wish(a.From, c.describeLine(ctx), c.clock.Now())
-			c.move(ctx, a.ID, req)
+			c.move(ctx, a.ID, req, others)
 		})
 	case machine.Settle:
 		spares := c.mayBeSpent(a.Left)

@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,7 +39,6 @@ func (c *Client) ask(ctx context.Context, id machine.ID, q discover.Question) {
 
 // offer notes that a voucher is about to be sent. The move does not wait for the disk: if the note is lost, members say that the identity has been left.
 func (c *Client) offer(req discover.HomeRequest) {
-	delete(c.unspent, req.Offer.Seed)
 	if key := req.Offer.Voucher.Key; req.Identity != nil && c.wallet.Offered != key {
 		c.wallet.Offered = key
 		c.wg.Go(c.save)
@@ -64,7 +64,23 @@ func (c *Client) mayBeSpent(left bool) []wallet.Spare {
 	return nil
 }
 
-func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
+// move offers a voucher, once it is sure that none of some others has bought a home already.
+func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest, others []wallet.Spare) {
+	found, err := c.findHome(ctx, req.Identity, others)
+	if found {
+		return
+	}
+	c.update(func() {
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
+			c.step(machine.Done{ID: id, Failure: failure(err)})
+		} else {
+			c.offer(req)
+		}
+	})
+	if err != nil {
+		return
+	}
 	answer, err := c.requestHome(ctx, req)
 	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
 		req.Identity, req.Tickets = nil, nil // The council has forgotten it, so the client joins as a newcomer.
@@ -93,9 +109,9 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 	})
 }
 
-// settle checks in as the identities that some spares would have bought. That carries no voucher, so it spends none.
-func (c *Client) settle(ctx context.Context, a machine.Settle, from *wallet.Identity, spares []wallet.Spare) {
-	var unanswered error
+// findHome checks in as the identities that some spares would have bought, and adopts the first that has a home.
+// That carries no voucher, so it spends none. Without an error, the council has said of each that it has none.
+func (c *Client) findHome(ctx context.Context, from *wallet.Identity, spares []wallet.Spare) (found bool, unanswered error) {
 	for _, spare := range spares {
 		asked := time.Now()
 		answer, err := c.servers.RequestHome(ctx, discover.HomeRequest{Identity: &wallet.Identity{Seed: spare.Seed}})
@@ -111,6 +127,14 @@ func (c *Client) settle(ctx context.Context, a machine.Settle, from *wallet.Iden
 		c.update(func() { c.moved(spare, answer) })
 		// A check-in brings no relays, and the gateways may be blocked by the time that they are needed.
 		c.lookup(c.ctx, answer.Identity, func(relays []record.Relay) { c.found(answer.Identity, relays, false) })
+		return true, nil
+	}
+	return false, unanswered
+}
+
+func (c *Client) settle(ctx context.Context, a machine.Settle, from *wallet.Identity, spares []wallet.Spare) {
+	found, unanswered := c.findHome(ctx, from, spares)
+	if found {
 		return
 	}
 	c.update(func() {

@@ -176,3 +176,53 @@ func TestAnOfferThatWasNeverNotedGivesItsHome(t *testing.T) {
 		}
 	})
 }
+
+// A move was made just before a crash, and at first the check-ins that would find it get no answer.
+func TestAFailedCheckInCostsNoSecondVoucher(t *testing.T) {
+	t.Parallel()
+	for name, noted := range map[string]bool{"the offer was not noted": false, "a costlier spare is now preferred": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fakeclock.Run(t, func(t *testing.T) {
+				w := newWorld(t)
+				d, inviter := w.restarted(), w.open(new(disk), 0)
+				var spares []wallet.Spare
+				for _, effort := range []int{ladder.Effort(ladder.Movers + 1), 1} {
+					invitation, err := inviter.Invite(w.context(), effort)
+					if err != nil {
+						t.Fatal(err)
+					}
+					spares = append(spares, wallet.Spare{Seed: invitation.Seed, Voucher: invitation.Voucher})
+				}
+				spent, other := spares[0].Voucher.Key, spares[1].Voucher.Key
+				if noted {
+					spent, other = other, spent
+				}
+				d.edit(t, func(saved *wallet.Wallet) {
+					if saved.Spares = spares; noted {
+						saved.Offered = spent
+						saved.Climb.PutOff(worldEpoch, 1)
+					}
+				})
+				answers, left := time.Now().Add(20*time.Second), amending(func(s *message.Standing) { s.Left = !noted })
+				w.with(func() {
+					w.blocked[w.relays[1][0].Contact.Addr.String()], w.homes[spent] = true, 3
+					w.seat(3)
+					w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+						var q message.HomeRequest
+						if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher == nil && q.Identity == spent && time.Now().Before(answers) {
+							return message.Later(time.Second, "")
+						}
+						return left(id, req, reply)
+					}
+				})
+				w.dial(w.open(d, 0))
+				w.with(func() {
+					if w.homes[other] != 0 {
+						t.Error("it paid a second voucher")
+					}
+				})
+			})
+		})
+	}
+}

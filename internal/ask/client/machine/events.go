@@ -67,6 +67,7 @@ type (
 		ID       ID
 		Relay    record.Key // see message.Move
 		Reason   message.Reason
+		Left     bool      // see Settle
 		Log      reach.Log // without this move
 		From     reach.Home
 		Evidence string // for the record; empty for a newcomer
