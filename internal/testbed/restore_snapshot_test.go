@@ -137,10 +137,7 @@ func TestANewWitnessNeedNotWaitForTheNextSnapshot(t *testing.T) {
 				for _, s := range slices.Concat(w.Portals, w.Gateways) {
 					s.LoseDisk()
 					s.Start()
-					w.Await(s.Name+" has a snapshot", 3*time.Minute, func() bool {
-						_, err := os.Stat(filepath.Join(s.Dir(), "data", "blocks", "1", "rooted"))
-						return err == nil
-					})
+					awaitRooted(w, s)
 				}
 				late := join(w)
 				loseCouncil(w)
@@ -177,4 +174,78 @@ func TestABackupThatIsOlderThanEveryWitnessLosesNothing(t *testing.T) {
 		expectSuccessor(w, early)
 		expectSuccessor(w, late)
 	})
+}
+
+func awaitRooted(w *testbed.World, s *testbed.Server) {
+	w.T.Helper()
+	w.Await(s.Name+" has every member's snapshot", 3*time.Minute, func() bool {
+		stamps, _ := filepath.Glob(filepath.Join(s.Dir(), "data", "blocks", "*", "rooted"))
+		return len(stamps) == len(w.Members)
+	})
+}
+
+// Bug 5445. There are so many that some are sent no blocks.
+func TestAYoungNetworksWitnessesCanAllBeReplacedInTurn(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	testbed.Run(t, testbed.Plan{Relays: 24, Portals: 5, Gateways: 3}, func(w *testbed.World) {
+		backup := w.Members[0].BackUp()
+		early := join(w)
+		for _, s := range slices.Concat(w.Portals, w.Gateways) {
+			s.LoseDisk()
+			s.Start()
+			awaitRooted(w, s)
+			if _, err := os.Stat(filepath.Join(s.Dir(), "data", "blocks", "1", "snapshot")); err != nil {
+				t.Errorf("%s is rooted by nothing", s)
+			}
+		}
+		loseCouncil(w)
+		restoreAll(w, backup, nothingLost)
+		expectSuccessor(w, early)
+	})
+}
+
+// Bug 5446.
+func TestAWitnessesSnapshotTakesThePlaceOfAUselessBackup(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lone  bool
+		spoil string // files in the backup's ledger
+	}{"no seals": {false, "seals"}, "no backup": {false, "*"}, "a lone server's": {true, "snapshot-*"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plan := testbed.Plan{Members: 4, Relays: 24}
+			if c.lone {
+				plan = loneServer
+			}
+			testbed.Run(t, plan, func(w *testbed.World) {
+				member, folder, witnesses := w.Members[0], t.TempDir(), slices.Concat(w.Portals, w.Gateways)
+				if c.lone {
+					linkLogCopy(w, member, folder)
+				}
+				backup := member.BackUp()
+				files, _ := filepath.Glob(filepath.Join(backup, "ledger", "*", c.spoil))
+				for _, file := range files {
+					check(w, os.RemoveAll(file))
+				}
+				newcomer := join(w)
+				for _, s := range witnesses {
+					awaitRooted(w, s)
+				}
+				time.Sleep(30 * time.Second)
+				if loseCouncil(w); c.lone {
+					witnesses.LoseDisk()
+					witnesses.Start()
+					expectRefusal(w, member, backup, "has a snapshot to take its place", vouch)
+					linkLogCopy(w, member, folder)
+					restoreAll(w, backup, nothingLost, vouch)
+					time.Sleep(time.Minute)
+				} else {
+					restoreAll(w, backup, nothingLost)
+				}
+				expectSuccessor(w, newcomer)
+			})
+		})
+	}
 }

@@ -408,6 +408,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [5481](5481-a-new-witness-waited-for-a-snapshot.md) A new witness waited hours for its snapshot, and a hostile one could have old blocks sealed in every poll (4394).
 - [4373](4373-a-network-that-names-no-release.md) A stolen key and one gateway installed code wherever the council had named no release.
 - [4378](4378-four-holes-on-the-users-machine.md) A private link was dialled unasked; metrics behind a translator (4385); a library inside `--tun` (2141); two networks with one address (4402).
+- [5444](5444-three-more-holes-in-the-restore.md) A restore forgot revocations from before the upgrade; `rooted` with no snapshot (5445); a damaged backup (5446); and `status` after a full disk (5452).
 - [5147](5147-a-log-copy-that-was-given-up.md) A `log-copy` that had been given up out of reach proved a restore whole.
 - [4406](4406-what-was-avoidable-in-limit-2221.md) What was avoidable in limit 2221.
 ## The user's machine, from 259a0610 on
@@ -796,10 +797,16 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4368](4368-far-notices-are-repaired.md) A notice for a far epoch was never repaired.
 - [5090](5090-what-testers-found-in-the-clients-fixes.md) Another program's drops held a blocked client for 5 minutes; two false statuses (5094, 5095); and 5092, which is open.
 - [4600](4600-open-bugs-that-were-not-listed.md) Open bugs that were not listed, with their causes and the fixes that were suggested.
+- [2423](2423-longer-penalties.md) Penalties that outlast a term, or that any attempt renews (narrowed).
+- [3522](3522-guards-that-take-turns.md) Two guards could hold every urgent request (narrowed).
+- [5451](5451-a-full-shard-never-caught-up.md) A full shard never caught up after a restart.
+- [4398](4398-idle-polls.md) An idle user's polls spent their share of the lifeline.
+- [5141](5141-a-burst-of-resets.md) A burst of resets cost a connection.
+- [4201](4201-a-lookups-thirty-seconds.md) A lookup's steps each had their own time, and reached few gateways (4603); nodes were late for a directory (4604), or forgot that they had caught up (4601).
 - [5130](5130-a-crash-in-the-collector.md) The ledger's tests once died in Go's collector (open).
 - [5131](5131-what-is-left-of-the-restore.md) A gateway's copy counted as sound too early (and 5360); a void trial (5132); full disks at the gateways (4053, open).
 - [4702](4702-a-full-disk-pruned-the-only-copy.md) A full disk pruned a lone server's only copy of its log; and a hung one outlasted its link (4703).
-- [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent (partly open); so does a lifeline its bytes (4405, open).
+- [2426](2426-what-a-lost-disk-had-spent.md) A gateway that lost its data forgot which domains it had spent; so does a lifeline its bytes (4405, open).
 - [5133](5133-a-test-that-drew-without-a-bound.md) A test drew stamps without a bound, and hung the gate.
 - [5201](5201-hostile-members-and-skipped-turns.md) Two hostile members can hold a block for seconds (open); three ways to stall the council that new code had (5202 to 5204).
 - [5282](5282-a-starved-relays-word-came-too-late.md) A starved relay's word came too late, and it was replaced.
@@ -817,4 +824,5 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [3493](3493-silence-closes-no-home.md) Silence gathered open homes at one portal; a known address was forgotten in a week (4387).
 - [440](440-bounds-that-were-cheap-to-fill.md) 708 bytes told a relay from Caddy (fixed in part), and unread refusals used up its memory (5561).
 - [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.
+- [4651](4651-escrows-were-lost-in-a-restart.md) Escrows were lost when the council restarted.
 - [5562](5562-calls-on-a-distant-line.md) A late opener was timed as a round trip, and calls kept to a frozen connection (5563).
