@@ -211,6 +211,9 @@ func (m *Machine) sendControl() {
 	_, usual := c.roundTrips(c.open.lifeline, m.step.Line.RTT)
 	turn := c.Failure != nil || c.open.sparse && c.open.trips == 1 && !c.open.prompt(usual) // A trial needs a prompt one, and a wave may have filled either.
 	lifeline := m.paths.State() == paths.OnLifeline && c.open.lifeline != turn
+	if lifeline && turn && q.evidence.silent() && c.shunsLifeline(m.paths.LifelineWasSlow()) {
+		lifeline = false
+	}
 	crossed := c.Failure == nil && !c.open.sent.Before(q.began) && q.opened || c.other.After(q.began) && m.step.Time.Sub(c.other) < slowestControl
 	c.open = control{sent: m.step.Time, trips: 1, lifeline: lifeline, sparse: q.evidence.silent(), crossed: crossed}
 	if len(c.done) == 0 || c.done[len(c.done)-1].sent.Before(q.began) {
@@ -226,6 +229,23 @@ func (m *Machine) sendControl() {
 	if q.verdict.Lacks == Trials && !q.evidence.Indirect && m.step.Past(m.trialAt()) && c.Failure == nil {
 		m.paths.Press(m.accused(), q.verdict.Dials)
 	}
+}
+
+// shunsLifeline reports whether a control had better stay with the gateways. One that a slow lifeline loses holds up
+// all trials for seconds, so such a one is only for when they have failed twice running. Slow is the guess before any.
+func (c *controls) shunsLifeline(slow bool) bool {
+	failed := 0
+	for _, k := range c.done {
+		switch {
+		case k.lifeline:
+			slow, failed = k.failed, 0
+		case k.failed:
+			failed++
+		case k.trips == 1:
+			failed = 0
+		}
+	}
+	return slow && failed < 2
 }
 
 // ignored reports whether gateways have answered none of several pings, though they have brought the council's answer meanwhile.

@@ -17,6 +17,7 @@ type lifeline struct {
 	opened bool      // its front has shaken hands
 	failed int       // dials and connections, each of which turns to the next lifeline
 	slow   slowDial
+	took   time.Duration // the dial that was last used
 }
 
 // A slowDial goes on beside the next.
@@ -104,9 +105,9 @@ func (m *Machine) lifelineReached(e machine.Reached) {
 		l.opened = l.opened || e.ID == l.ID && e.Stage == tunnel.ReachedRelay
 		return
 	case e.ID == l.ID:
-		l.ID = 0
+		l.ID, l.took = 0, m.step.Time.Sub(l.began)
 	case e.ID == l.slow.id:
-		l.slow.id, l.failed = 0, l.slow.failed
+		l.slow.id, l.failed, l.took = 0, l.slow.failed, m.step.Time.Sub(l.slow.began)
 	default:
 		return
 	}
@@ -156,6 +157,11 @@ func (m *Machine) SearchAfreshBesideLifeline() {
 
 // HasLifeline reports whether the tunnel's connection is through a lifeline, even if that is late.
 func (m *Machine) HasLifeline() bool { return m.conn.exists() && m.conn.via == nil }
+
+// LifelineWasSlow reports whether its dial took longer than the line explains.
+func (m *Machine) LifelineWasSlow() bool {
+	return m.lifeline.took > max(timing.LifelineAfter, lifelineTrips*m.step.Line.RTT)
+}
 
 // LifelineRefusal returns why a lifeline has turned this search away, or "".
 func (m *Machine) LifelineRefusal() string {
