@@ -258,9 +258,6 @@ func (w *Wallet) Code(c *wire.Codec) {
 	if !c.Before(2) && c.More() {
 		wire.Option(c, &w.Countersigned)
 	}
-	if !c.Before(2) && c.More() {
-		w.Unserved.Trials.Code(c)
-	}
 }
 
 func (s *Shelved) Code(c *wire.Codec) {

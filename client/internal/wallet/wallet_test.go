@@ -51,15 +51,6 @@ func TestARelaysRoundTripAndOpenerAreKept(t *testing.T) {
 	}
 }
 
-func TestFailedTrialsAreKept(t *testing.T) {
-	w := example()
-	w.Unserved.Trials.Weight, w.Unserved.Trials.Since = 5, time.UnixMilli(1<<40)
-	got, err := wallet.Decode(w.Encode())
-	if err != nil || got.Unserved.Trials.Weight != 5 || !got.Unserved.Trials.Since.Equal(w.Unserved.Trials.Since) {
-		t.Errorf("they do not read back: %v", err)
-	}
-}
-
 func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 	w := example()
 	before := wire.Marshal(w)
@@ -68,7 +59,7 @@ func TestTicketsAreKeptAndAWalletFromBeforeThemOpens(t *testing.T) {
 		t.Errorf("the tickets do not read back: %v", err)
 	}
 	old := new(wallet.Wallet)
-	const since = 1 + 4 + 1 + 8 + 32 + 4 // bytes: an empty list, HashMicros, Thinned, one relay's RTT and Opener, and no Receipt, later keys, Countersigned or Trials
+	const since = 1 + 4 + 1 + 8 + 32 + 3 // bytes: an empty list, HashMicros, Thinned, one relay's RTT and Opener, and no Receipt, later keys or Countersigned
 	if err := wire.Unmarshal(before[:len(before)-since], old); err != nil || !bytes.Equal(wire.Marshal(old), before) {
 		t.Errorf("one that ends before their list does not open whole: %v", err)
 	}

@@ -14,8 +14,6 @@ const (
 	factLead = 1500 * time.Millisecond
 	// leastFailures is the weight of those that show a block, on a line that has delayed no control.
 	leastFailures = 6
-	// mostFailures is that on the worst line.
-	mostFailures = 2 * leastFailures
 	// trialWeight is the most that one trial's dials weigh, since one short fault could lose them all.
 	trialWeight = 3
 	// lastRound is the weight of the dials that are held back until they are far enough from the first.

@@ -30,16 +30,15 @@ type Evidence struct {
 	Line     Line         // the client's own
 	Relay    paths.Record // the client's attempts
 	Unserved saved.Unserved
-	Earlier  saved.Trials // from before the app was restarted
-	Trickles bool         // for timing.DoubtBound the relay has carried far less than the line does
-	Excused  time.Time    // until then the line was not known to work, or the relay's portal saw a fault too
-	Starved  Lapses       // in which the client was short of processors, and so read answers late
-	Dropped  Lapses       // in which its machine may have lost what went to the relay or came from it
-	Blamed   bool         // an earlier verdict found it blocked, and the client has been waiting to pay
-	HeldUp   time.Time    // when a move last failed, or a puzzle ended
-	Indirect bool         // dials wait for a resolver or a gateway before they leave
-	Thinned  bool         // the last visit was on a line that passes few datagrams, and this one is too young for a connection to serve there
-	Proof    Proof        // of the last verdict
+	Trickles bool      // for timing.DoubtBound the relay has carried far less than the line does
+	Excused  time.Time // until then the line was not known to work, or the relay's portal saw a fault too
+	Starved  Lapses    // in which the client was short of processors, and so read answers late
+	Dropped  Lapses    // in which its machine may have lost what went to the relay or came from it
+	Blamed   bool      // an earlier verdict found it blocked, and the client has been waiting to pay
+	HeldUp   time.Time // when a move last failed, or a puzzle ended
+	Indirect bool      // dials wait for a resolver or a gateway before they leave
+	Thinned  bool      // the last visit was on a line that passes few datagrams, and this one is too young for a connection to serve there
+	Proof    Proof     // of the last verdict
 }
 
 // A Lack is what keeps evidence from being enough.

@@ -116,7 +116,7 @@ func (m *Machine) gather() Evidence {
 	}
 	return Evidence{
 		Now: m.step.Now, Word: q.word, Fact: q.fact, Line: line, Relay: relay,
-		Unserved: m.unserved, Earlier: m.earlier, Excused: q.excused, Starved: m.starved, Dropped: dropped, HeldUp: m.heldUp, Proof: q.verdict.Proof,
+		Unserved: m.unserved, Excused: q.excused, Starved: m.starved, Dropped: dropped, HeldUp: m.heldUp, Proof: q.verdict.Proof,
 		Trickles: m.trickle.proven(m.step.Time) && relay.Connected,
 		Blamed:   q.leaving != nil && *q.leaving == message.ForBlock,
 		Indirect: m.resolves || relay.Punched,
@@ -129,7 +129,6 @@ func (m *Machine) weigh() []machine.Rule {
 	q := m.inquiry
 	proven := q.verdict.Lacks == AFreshFact
 	q.evidence = m.gather()
-	m.keepTrials()
 	m.paths.Linger(q.evidence.blipStall())
 	q.verdict = m.decide(q.evidence)
 	switch {

@@ -208,7 +208,7 @@ func (m *Machine) hear(word Word) {
 	}
 	if m.unserved.Relay != word.Relay || !m.unservedLately() {
 		m.failedLongAgo = m.unserved.Relay == word.Relay && m.unserved.Poorly > 0
-		m.unserved, m.earlier = saved.Unserved{Relay: word.Relay}, saved.Trials{}
+		m.unserved = saved.Unserved{Relay: word.Relay}
 	}
 	m.countUnserved()
 	if m.unserved.Poorly > timing.LifelineAfter {

@@ -6,31 +6,16 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-// A path fails until some trials have been saved, or nearly for long enough. The app is closed, and each launch meets a passing fault.
-func (w *world) restartsSplitFaults(r *relay) string {
-	w.every(timing.AskEvery, func() { w.watch(r) })
-	w.run(10 * time.Second)
-	for range 6 {
-		w.saved.Unserved.Relay, w.saved.Unserved.At = r.Key, w.now
-		w.saved.Unserved.Trials.Weight, w.saved.Unserved.Trials.Since = uint8(w.random.IntN(13)), w.now.Add(-w.upTo(10*time.Second))
-		w.set(r, blocked)
-		w.launch()
-		w.run(pick(w, timing.Settle, w.upTo(timing.Settle)))
-		w.set(r, works)
-		w.run(w.upTo(10 * time.Second))
-	}
-	w.run(timing.MoveLife)
-	return w.wasted(false)
-}
-
 // roughWorld has a slow line that loses packets and drops out for seconds, a slow lifeline, and an app that is restarted so often.
-func roughWorld(seed uint64, planted flaw, visit time.Duration, carriers ...kinds.Kind) (*world, *relay) {
+// A third have a relay behind NAT.
+func roughWorld(seed uint64, visit time.Duration) (*world, *relay) {
 	w := newWorld(seed)
-	w.flaw, w.rtt, w.loss = planted, 300*time.Millisecond+w.upTo(900*time.Millisecond), pick(w, 0.03, 0.07, 0.12)
+	w.rtt, w.loss = 300*time.Millisecond+w.upTo(900*time.Millisecond), pick(w, 0.03, 0.07, 0.12)
 	w.addLifeline(works)
 	w.lifeline.further = w.upTo(4 * time.Second)
 	var dropOut func()
@@ -44,29 +29,18 @@ func roughWorld(seed uint64, planted flaw, visit time.Duration, carriers ...kind
 	w.after(w.upTo(15*time.Second), dropOut)
 	w.after(0, w.launch)
 	w.every(visit, w.launch)
-	return w, w.know(pick(w, carriers...))
+	return w, w.know(pick(w, kinds.TCP, kinds.TCP, kinds.UDP, kinds.TLS, kinds.Punched, kinds.Punched))
 }
 
-var aThirdBehindNAT = []kinds.Kind{kinds.TCP, kinds.TCP, kinds.UDP, kinds.TLS, kinds.Punched, kinds.Punched}
-
-// stayers counts those who keep a blocked relay for over a minute.
-func stayers(worlds int, planted flaw, visit time.Duration, carriers ...kinds.Kind) (n int) {
-	for seed := range uint64(worlds) {
-		w, r := roughWorld(seed, planted, visit, carriers...)
-		if w.set(r, blocked); !w.within(time.Minute, func() bool { return w.paid > 0 }) {
-			n++
-		}
-	}
-	return n
-}
-
-func TestTrialsAddUpAcrossRestarts(t *testing.T) {
+func TestABlockedRelayIsLeftWithinAMinuteOnAnyRoughLine(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	const worlds, visit = 500, 15 * time.Second
-	kept, forgotten := stayers(worlds, "", visit, kinds.Punched), stayers(worlds, restartsForgetTrials, visit, kinds.Punched)
-	if t.Logf("of %d, %d stayed, and %d if trials are forgotten", worlds, kept, forgotten); 4*kept > 3*forgotten {
-		t.Fail()
+	knownbug.Open(t, 410, "stayed for a minute")
+	for seed := range uint64(2000) {
+		w, r := roughWorld(seed, 30*time.Second)
+		if w.set(r, blocked); !w.within(time.Minute, func() bool { return w.paid > 0 }) {
+			t.Fatalf("seed %d stayed for a minute", seed)
+		}
 	}
 }
 
@@ -78,7 +52,7 @@ func TestRestartsOnARoughLineSeldomCostAVoucher(t *testing.T) {
 	paid := 0
 	for seed := range uint64(seeds()) {
 		visit := time.Duration(8+seed%23) * time.Second
-		w, r := roughWorld(seed, "", visit, aThirdBehindNAT...)
+		w, r := roughWorld(seed, visit)
 		w.loss *= 2
 		w.every(timing.AskEvery, func() { w.watch(r) })
 		w.run(launches * visit)
@@ -92,7 +66,7 @@ func TestRestartsOnARoughLineSeldomCostAVoucher(t *testing.T) {
 func TestASlowLifelineIsGivenNoControlWhileGatewaysAnswer(t *testing.T) {
 	w := newWorld(1)
 	w.addLifeline(works)
-	w.lifeline.further, w.vouchers, w.puzzle = 2*time.Second, 2, time.Hour
+	w.lifeline.further = 2 * time.Second
 	w.set(w.know(kinds.TCP), blocked)
 	pings := 0
 	w.onAction = func(a machine.Action) {

@@ -70,7 +70,6 @@ var promises = map[string]promise{
 	"nor for one whose end its starvation hides":         {time.Second, (*world).starvationFollowsAFault},
 	"nor for a relay that is starved":                    {time.Second, (*world).aRelayIsStarved},
 	"nor for a fault on both sides of an outage":         {time.Second, (*world).anOutageSplitsAFault},
-	"nor for faults on both sides of a restart":          {time.Second, (*world).restartsSplitFaults},
 	"nor for a relay that is slow after a fault":         {time.Second, (*world).aRelayIsSlowAfterAFault},
 	"a starved machine is held no longer than the bound": {time.Second, (*world).aStarvedMachineIsBlocked},
 	"a relay that the machine cannot dial is left":       {time.Second, (*world).aRouteIsLost},
@@ -188,7 +187,6 @@ const (
 	dropsDoNotAddUp         flaw = "the client counts the time in which it drops packets"
 	doubtHasNoBound         flaw = "the client waits for evidence for ever"
 	restartsForget          flaw = "the client forgets at a restart how long it has waited"
-	restartsForgetTrials    flaw = "the client forgets at a restart which trials have failed"
 	offersAreForgotten      flaw = "the client does not ask after a move that it gave up"
 	noLifeline              flaw = "the client never takes the lifeline"
 	portalTrustsItself      flaw = "a portal takes its own path to be sound"

@@ -7,8 +7,6 @@ import (
 
 	"example.com/hopscotch/internal/ask/client/machine"
 	"example.com/hopscotch/internal/ask/client/paths"
-	"example.com/hopscotch/internal/ask/client/saved"
-	"example.com/hopscotch/internal/proto/fact"
 	"example.com/hopscotch/internal/proto/timing"
 )
 
@@ -56,7 +54,6 @@ type tally struct {
 	passed    time.Time     // it must be no earlier than this
 	vouchable time.Time     // nor the one that the portal vouches for than this
 	vouched   time.Time     // when that was sent, if it has been
-	failed    saved.Trials  // those that have had their wait
 }
 
 func (e Evidence) tally() tally {
@@ -75,8 +72,7 @@ func (e Evidence) tally() tally {
 		first = trials[0].Sent
 	}
 	t.vouchable = machine.Latest(first.Add(e.Fact.Gap()+1), t.passed.Add(-factLead))
-	tried := e.earlierWeight()
-	all := tried
+	tried := 0
 	for _, k := range trials {
 		if !e.inRun(k.Sent, e.Fact.Since()) {
 			continue
@@ -85,12 +81,9 @@ func (e Evidence) tally() tally {
 		if t.vouched.IsZero() && !k.Sent.Before(t.vouchable) {
 			t.vouched = k.Sent
 		}
-		if e.Now.Clock.Known() && e.Line.Checked.After(e.triedAt(k).Add(t.wait)) {
-			t.failed.Since = cmp.Or(t.failed.Since, e.Now.SpanAt(k.Sent).Earliest)
-			t.failed.Weight = min(t.failed.Weight+uint8(k.Weight), mostFailures)
-		}
 	}
 	// A line that loses packets needs more failures. Any dial will do for those: its loss is no likelier without a control.
+	all := 0
 	for i, a := range e.Relay.Attempts {
 		leads := i == 0 || a.Began.After(e.Relay.Attempts[i-1].Began)
 		if leads && !a.Began.Before(from) && !a.Began.After(t.last) && e.inRun(a.Began, e.Fact.Since()) {
@@ -99,16 +92,6 @@ func (e Evidence) tally() tally {
 	}
 	t.missing = max(leastFailures-tried, e.Line.failuresNeeded()-max(tried, all))
 	return t
-}
-
-// earlierWeight returns what the trials of the last launch add, if they fell in the portal's present run. They only make chance
-// less likely. The fault's time to pass, and the trial that ends it, are always this launch's, since it may be another fault.
-func (e Evidence) earlierWeight() int {
-	since, now := e.Earlier.Since, e.Now.Clock
-	if e.Fact.State() != fact.Serving || !since.After(e.Fact.Since()) || !now.Past(since) || !now.Before(since.Add(timing.Minute)) {
-		return 0
-	}
-	return int(e.Earlier.Weight)
 }
 
 // vouchedAt returns when the trial that the portal vouches for is due. That leaves it a margin, in case passed should move.
@@ -164,27 +147,4 @@ func (m *Machine) trialAt() time.Time {
 	}
 	rest := min(time.Duration(made-freeTrials)*controlEvery, paths.LongStall)
 	return machine.Latest(at, last.Add(rest+m.step.Line.Slack))
-}
-
-// keepTrials saves those that have failed, for someone who restarts the app before there are enough. Any answer ends them.
-func (m *Machine) keepTrials() {
-	e, kept := m.inquiry.evidence, &m.unserved.Trials
-	switch {
-	case len(e.Relay.Attempts) == 0:
-	case !e.silent():
-		m.forgetTrials()
-	case len(e.Line.Trials) > 0 && e.Word.Relay == m.unserved.Relay:
-		if failed := e.tally().failed; failed.Weight > 0 && (failed.Weight > kept.Weight || *kept == m.earlier) {
-			*kept = failed
-			m.save()
-		}
-	}
-}
-
-func (m *Machine) forgetTrials() {
-	had := m.unserved.Trials.Weight > 0
-	m.earlier, m.unserved.Trials = saved.Trials{}, saved.Trials{}
-	if had {
-		m.save()
-	}
 }

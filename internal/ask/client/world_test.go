@@ -221,9 +221,6 @@ func (w *world) launch() {
 	if w.flaw == restartsForget {
 		w.saved.Unserved = saved.Unserved{}
 	}
-	if w.flaw == restartsForgetTrials {
-		w.saved.Unserved.Trials = saved.Trials{}
-	}
 	w.machine = client.New(w.identity != record.Key{}, w.saved, w.random.Int64N)
 	w.machine.Mislead(w.tamper)
 	w.stepTunnel()

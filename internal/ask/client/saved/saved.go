@@ -30,20 +30,6 @@ type Unserved struct {
 	AtAll  time.Duration // since one delivered anything
 	// Thinned says that its answers have come on a line that passes few datagrams. A handshake with the portal then counts as a delivery.
 	Thinned bool
-	Trials  Trials // those of the last launch that had any
-}
-
-// Trials are dials that a relay left unanswered while the line was shown to work. It has answered none since.
-type Trials struct {
-	Weight uint8
-	Since  time.Time // none began before this, by the network's clock
-}
-
-func (t *Trials) Code(c *wire.Codec) {
-	c.U8(&t.Weight)
-	if t.Weight > 0 {
-		c.Time(&t.Since)
-	}
 }
 
 // A Relay is what is remembered of a verified registration.
