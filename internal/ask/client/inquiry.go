@@ -160,6 +160,9 @@ func (m *Machine) weigh() []machine.Rule {
 	if m.controls.ID != 0 && m.controls.open.sparse && m.paths.HasLifeline() { // What that delivers meanwhile shows the line, if the control is late.
 		rules = append(rules, machine.Rule{At: m.step.Time.Add(unwatched / 2)})
 	}
+	if m.tooStarved() { // Only a step shows that it is over.
+		rules = append(rules, machine.Rule{At: m.step.Time.Add(2 * controlEvery)})
+	}
 	if !m.step.Past(q.verdict.At) {
 		rules = append(rules, machine.Rule{At: q.verdict.At})
 	}
@@ -177,8 +180,18 @@ func (m *Machine) requestSlack() time.Duration {
 // gathering reports whether controls are worth sending. They pause while a client that has decided waits until it may pay.
 func (m *Machine) gathering() bool {
 	q := m.inquiry
+	if m.tooStarved() {
+		return false
+	}
 	wanted := q.verdict.Lacks.gatherable() || q.verdict.Lacks != Nothing && (!m.step.Past(q.hopeful) || q.question.sent.IsZero() || m.unserved.Poorly >= timing.DoubtBound)
 	return wanted && (q.leaving == nil || m.step.Past(m.mayPayAt()))
+}
+
+// tooStarved reports whether trials would be void, and so only add to the machine's load.
+func (m *Machine) tooStarved() bool {
+	q := m.inquiry
+	lasting := m.step.Starved && m.step.Time.Sub(m.starved[len(m.starved)-1].from) > timing.Settle
+	return lasting && q.verdict.Lacks == Trials && q.evidence.Relay.OverUDP && m.unserved.Poorly < timing.DoubtBound
 }
 
 func (m *Machine) dialsWanted() int {

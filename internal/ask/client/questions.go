@@ -65,7 +65,7 @@ func (m *Machine) clockIsWide() bool {
 
 // need returns the time after which the portal should have heard the relay, or zero if no fact would help now.
 func (m *Machine) need() time.Time {
-	if m.inquiry.leaving != nil && !m.gathering() {
+	if m.inquiry.leaving != nil && !m.gathering() || m.tooStarved() {
 		return time.Time{}
 	}
 	return m.inquiry.verdict.Need

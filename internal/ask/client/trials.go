@@ -122,7 +122,7 @@ func (e Evidence) factNeeded(t tally) (need time.Time) {
 // trialAt returns when the next trial's dials are due. Those that prove nothing may be what keeps the line or the gateway slow, so they thin out.
 func (m *Machine) trialAt() time.Time {
 	q := m.inquiry
-	at := q.verdict.At
+	at := machine.Latest(q.verdict.At, m.paths.TriedAt(m.accused()))
 	switch pressAt := m.paths.PressAt(m.accused()); {
 	case !q.evidence.Indirect:
 	case m.controls.ID != 0 || m.controls.Failure != nil || pressAt == machine.Never:

@@ -103,7 +103,25 @@ func (m *Machine) dialsDue(r *relay, outlook Outlook) (at time.Time, n int) {
 		least += r.round.Sub(r.first)
 	}
 	soonest := machine.Earliest(m.dueAfter(r, machine.Latest(r.round, r.gained)).Add(least), r.round.Add(2*slowestDial+m.step.Line.Slack))
-	return machine.Latest(soonest, r.round.Add(min(r.round.Sub(r.first)/2, most))), 1
+	return machine.Latest(soonest, r.round.Add(min(r.round.Sub(r.first)/2, most)), r.triedAt()), 1
+}
+
+// triedAt returns when the last dial will have had its turn at a processor, both to leave and to be answered. Another
+// would only wait behind it. It may never leave, so that has a bound. Behind NAT, or a resolver, it waits for others.
+func (r *relay) triedAt() time.Time {
+	if len(r.open) == 0 || r.punched() || r.open[len(r.open)-1].held {
+		return time.Time{}
+	}
+	d := r.open[len(r.open)-1]
+	return machine.Earliest(d.tried, d.began.Add(2*slowestDial))
+}
+
+// TriedAt is that of a relay by its key.
+func (m *Machine) TriedAt(key record.Key) time.Time {
+	if r := m.find(key); r != nil {
+		return r.triedAt()
+	}
+	return time.Time{}
 }
 
 // OverdueAt returns when every relay will have kept the search waiting. Less urgent traffic waits until then,
@@ -155,7 +173,7 @@ func (m *Machine) PressAt(key record.Key) time.Time {
 		return machine.Never
 	}
 	rest := min(time.Duration(r.pressed/oneTry)*LongStall, slowestDial) // Those that have proved nothing may be what keeps it slow.
-	return machine.Latest(machine.Latest(r.pressedAt, r.gained).Add(m.stageTime(r)), r.pressedAt.Add(rest), m.conn.watched)
+	return machine.Latest(machine.Latest(r.pressedAt, r.gained).Add(m.stageTime(r)), r.pressedAt.Add(rest), m.conn.watched, r.triedAt())
 }
 
 // Press begins such a round.
