@@ -290,6 +290,9 @@ func (c *Conn) handleFrame(h frameHeader, payload []byte) bool {
 	c.noteCrawl(s.delivered() - before)
 	c.noteArrears(len(payload))
 	c.noteAnswer()
+	if c.next > s.out.start { // The frame may have crossed those bytes on the way, and their answer is still owed.
+		c.expectAnswer()
+	}
 	switch h.kind {
 	case framePing:
 		c.ackNow = true

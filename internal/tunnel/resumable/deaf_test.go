@@ -57,3 +57,20 @@ func TestAPortalGoesOnOnceItHearsAgain(t *testing.T) {
 		}
 	})
 }
+
+// The answer to a ping, say, is on its way as a request leaves, and the path is then blocked.
+func TestAFrameThatCrossesARequestIsNoAnswerToIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		deaf := new(atomic.Bool)
+		client, portal, up := pairOver(t, func(c net.Conn) net.Conn { return deafened{c, deaf} })
+		deaf.Store(true)
+		send(client, 500)
+		synctest.Wait()
+		send(portal, 50)
+		synctest.Wait()
+		up.silent.Store(true)
+		if time.Sleep(time.Second + time.Millisecond); !statusOf(client).Late {
+			t.Error("it has waited for a second, and the answer is not late")
+		}
+	})
+}
