@@ -827,3 +827,4 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [4651](4651-escrows-were-lost-in-a-restart.md) Escrows were lost when the council restarted.
 - [5562](5562-calls-on-a-distant-line.md) A late opener was timed as a round trip, and calls kept to a frozen connection (5563).
 - [5680](5680-a-second-voucher-after-a-failed-check-in.md) A move could pay again for one that had been made.
+- [5682](5682-a-frame-that-crossed-a-request.md) A frame that crossed a request was taken for its answer.
