@@ -70,7 +70,7 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	if d.Now != nil {
 		flight.Now = d.Now()
 	}
-	flight.redate = func() time.Time { return d.Timestamp(route.Seen) }
+	flight.redate = func() time.Time { return d.timestampOnceConnected(route.Seen) }
 	return c.Dial(ctx, d.Sockets, flight)
 }
 
@@ -88,6 +88,18 @@ func (f *Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error)
 		f.Answered()
 	}
 	return conn, err
+}
+
+// timestampOnceConnected is Timestamp for a flight that the listener is there to get. A machine that has slept unawares
+// knows the time only by its span's far end. That may be ahead, so it is safe only if the listener can note it: see [Premature].
+func (d Dialer) timestampOnceConnected(seen time.Time) time.Time {
+	timestamp := d.Timestamp(seen)
+	if n := d.Attempt - 1; d.Span != nil && n > Timestamps && n%Timestamps == 1 {
+		if woken := d.Span().Latest.Add(d.Skew - backdating); woken.After(timestamp) {
+			return woken
+		}
+	}
+	return timestamp
 }
 
 // Timestamp returns this attempt's timestamp, given the route's Seen.
@@ -136,14 +148,10 @@ func search(now, seen time.Time, n int) time.Time {
 
 // timestampIn returns the nth timestamp of a dialer that has been told the time. The first
 // is the latest time that has certainly passed, and the third is for a listener whose own clock is wrong.
-// A machine that has slept unawares knows the time only by its span's far end. That may be ahead, so it comes late.
 func timestampIn(span timebound.Span, seen time.Time, n int) time.Time {
 	latest := span.Earliest
 	if seen.After(latest) && !span.Before(seen) {
 		latest = seen
-	}
-	if woken := span.Latest.Add(-backdating); n > Timestamps && n%Timestamps == 1 && woken.After(latest) {
-		return woken
 	}
 	return []time.Time{latest, latest, seen}[n%Timestamps]
 }

@@ -107,8 +107,7 @@ func TestALostDateFindsAJustRestartedListenerPromptly(t *testing.T) {
 	})
 }
 
-// Bug 4732.
-func TestADialerThatHasSleptUnawaresFindsARestartedListener(t *testing.T) {
+func sleepsUnawares(t *testing.T, timestamp func(Dialer, time.Time) time.Time) {
 	for _, slept := range []time.Duration{5 * time.Minute, time.Hour, 30 * 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			filter := newFilter(time.Now)
@@ -116,7 +115,7 @@ func TestADialerThatHasSleptUnawaresFindsARestartedListener(t *testing.T) {
 			d := Dialer{Span: func() timebound.Span {
 				return timebound.Span{Earliest: time.Now().Add(-slept), Latest: time.Now().Add(time.Second)}
 			}}
-			for d.Attempt = 1; !filter.Admit(NewFlightID(), d.Timestamp(time.Now().Add(-2*slept))); d.Attempt++ {
+			for d.Attempt = 1; !filter.Admit(NewFlightID(), timestamp(d, time.Now().Add(-2*slept))); d.Attempt++ {
 				if d.Attempt == 2*Timestamps {
 					t.Fatalf("after %v it is not reached", slept)
 				}
@@ -125,9 +124,20 @@ func TestADialerThatHasSleptUnawaresFindsARestartedListener(t *testing.T) {
 	}
 }
 
-func TestNoFlightIsDatedAheadByADialerThatKnowsTheTime(t *testing.T) {
+// Bug 4732.
+func TestADialerThatHasSleptUnawaresFindsARestartedListener(t *testing.T) {
+	sleepsUnawares(t, Dialer.timestampOnceConnected)
+}
+
+func TestSoItDoesOverUDP(t *testing.T) {
+	knownbug.Open(t, 4732, "it is not reached")
+	sleepsUnawares(t, Dialer.Timestamp)
+}
+
+// Bug 5036: a datagram that the listener never gets can be replayed once its date has come.
+func TestNoDatagramIsDatedAheadByADialerThatWasToldTheTime(t *testing.T) {
 	now := time.Now()
-	d := Dialer{Span: func() timebound.Span { return timebound.Span{Earliest: now, Latest: now.Add(backdating)} }}
+	d := Dialer{Span: func() timebound.Span { return timebound.Span{Earliest: now, Latest: now.Add(time.Hour)} }}
 	for d.Attempt = 1; d.Attempt < 20; d.Attempt++ {
 		if timestamp := d.Timestamp(now.Add(-time.Hour)); timestamp.After(now) {
 			t.Fatalf("attempt %d is %v ahead", d.Attempt, timestamp.Sub(now))
@@ -135,18 +145,10 @@ func TestNoFlightIsDatedAheadByADialerThatKnowsTheTime(t *testing.T) {
 	}
 }
 
-// Limit 5036. The flight is sent while the listener is down, by a clock that is an hour fast.
-func TestAFlightThatWasDatedAheadAndLostIsAnsweredOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fast := Dialer{Now: func() time.Time { return time.Now().Add(time.Hour) }}
-		id, timestamp := NewFlightID(), fast.Timestamp(time.Now().Add(-time.Hour))
-		filter := newFilter(time.Now)
-		time.Sleep(time.Hour)
-		if !filter.Admit(id, timestamp) {
-			t.Fatal("its copy was not answered, so this shows nothing")
-		}
-		if filter.Admit(id, timestamp) || newFilter(time.Now).Admit(id, timestamp) {
-			t.Error("it was answered again")
-		}
-	})
+func TestNorByOneThatWasNot(t *testing.T) {
+	knownbug.Open(t, 5036, "ahead")
+	now := time.Now()
+	if timestamp := (Dialer{Now: func() time.Time { return now.Add(time.Hour) }}).Timestamp(now.Add(-time.Hour)); timestamp.After(now) {
+		t.Errorf("its first is %v ahead", timestamp.Sub(now))
+	}
 }

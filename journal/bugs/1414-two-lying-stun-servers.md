@@ -22,3 +22,5 @@ A stored roster that lists just two keeps the old rule, or its relays would serv
 Three liars still learn relays. A client can know its address only from others, so some number always will.
 
 **Tests.** `TestTwoLyingSTUNServersLearnNoRelay`, which now lists a third server, `TestOnlyAQuorumOfSTUNServersThatAgreeIsBelieved`, `TestNoNewListHasJustTwoSTUNServers`, `TestTheLossOfAllButTwoSTUNServersCostsNothing` and `TestABorderThatPassesOnlyTwoSTUNServersCostsOneMove`. The fake clock's networks now list four servers, so as still to have one to spare: `TestARelayBehindNATIsReachedWithoutTheCouncil` stops one, and failed with three.
+
+**Still open,** as [a second reading](../5453-a-second-reading-of-the-fixes.md) showed. A stored list of two keeps the old rule, and two liars beside one honest answer still choose the port. Each has a marked test. So has the loss of one server of three, which two fault tests demanded until their worlds were given a fourth: that is bug 5454.

@@ -21,3 +21,5 @@ A relay whose disk is lost or goes back forgets the IDs that it keeps for 4733.
 **Cost.** A file of up to 64 KB, written at most once a second while such flights come. `doctor` sends a blocked relay six flights, and one that fails at once takes it 5 s.
 
 **Tests.** `TestARelayWithAFastClockRestartsAsQuicklyAsAny`, `TestADialerThatHasSleptUnawaresFindsARestartedListener`, `TestAFlightThatWasDatedAheadIsNotAnsweredAfterARestart` and `TestTheDoctorDoesNotBlameTheLineForAFastClock`.
+
+**That was undone** (it is commit 23cbea38). [A second reading](../5453-a-second-reading-of-the-fixes.md#limits) found that the argument holds only for a client that can reach nobody who has the time. A client whose clock had jumped was safe before, so the change chose a leak over a wait. Both bugs are open again, with their marked tests.
