@@ -396,6 +396,7 @@ Read these first.
 - [5144](5144-the-country-on-revision-5.md) The whole country on revision 5: void, with 99.95% back in 8 s and 90% on a relay in 15; what each change gained, and what stands in the way.
 - [5146](5146-a-second-reading-of-the-speed-work.md) A second reading of the speed work's tests, and of three new limits that were not limits.
 - [5440](5440-what-the-country-left-untraced.md) What the country's run left untraced: a killed portal, a fault of the checker, and a home that kept taking movers.
+- [5453](5453-a-second-reading-of-the-fixes.md) A second reading of the fixes: tests that were eased, bugs that were only narrowed, and limits that were widened.
 - [5681](5681-the-minute-on-rough-lines.md) On rough lines, controls keep off a slow lifeline. Keeping trials in the wallet gained too little.
 - [5142](5142-a-second-reading-of-the-tests.md) A second reading of the tests that changed in revision 5: thirteen were looser.
 - [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
