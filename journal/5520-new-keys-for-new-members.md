@@ -54,7 +54,9 @@ A second model raised six points.
 | A member gone for good after a lossy restore | An amendment passes without the new keys, and `/healthz` says that homes and grants wait for them |
 | A wave after `From` | It costs what it did. In the days before, opening a successor takes a client two pairings, since it tries the newest key first |
 
-## Costs that are accepted
+## What stays open
+
+These are bugs 5524 and 5525. The past council's vouchers are 5523.
 
 - Someone who was offline for all 3 days, whose relay has been replaced, and who returns while the council is down, waits for the council. Whatever they could open without it, the old disk could too.
 - Tags under two keys cannot be compared. Once for each change, an address can hold a second relay, and a relay that takes a new key there is not known to be exposed. Limits on prefixes are unaffected.

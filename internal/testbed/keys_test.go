@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/council/rosters"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed"
@@ -119,6 +120,22 @@ func TestNewKeysCostNobodyAHomeARelayOrAVoucher(t *testing.T) {
 		w.Members.Start()
 		p.AwaitRelay(timing.Minute)
 		w.Expect(testbed.Cost{})
+	})
+}
+
+func TestSomeoneWhoMissedTheNewKeysFindsARelayWithoutTheCouncil(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	knownbug.Open(t, 5524, "retry after")
+	testbed.Run(t, keysPlan(2), func(w *testbed.World) {
+		p := w.People[0]
+		forgetRelays(p) // as if the home had had a successor
+		time.Sleep(time.Until(dropLastMember(w)) + keysEpoch/4)
+		w.Members.Stop()
+		p.Open()
+		if _, err := p.Client.Lookup(w.T.Context()); err != nil {
+			w.T.Error(err)
+		}
 	})
 }
 

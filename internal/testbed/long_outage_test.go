@@ -13,18 +13,18 @@ import (
 func TestANetworkThatWasOffForWeeksComesBackByItself(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	run(t, "40 days", testbed.Plan{Nodes: 2, Relays: 4}, func(w *testbed.World) {
+	run(t, "30 days", testbed.Plan{Nodes: 2, Relays: 4}, func(w *testbed.World) {
 		p := w.People[0]
 		p.Close()
 		everyone := slices.Concat(w.Members, w.Portals, w.Gateways, w.Nodes, w.Relays)
 		everyone.Stop()
-		time.Sleep(40 * 24 * time.Hour)
+		time.Sleep(30 * 24 * time.Hour)
 		for _, s := range everyone {
 			forgetTime(w, s)
 			s.Start()
 		}
 		p.Open()
-		w.T.Log("the council was back after", w.Await("it is healthy", 13*time.Minute, func() bool { return w.Members[0].Health() == "ok" }))
+		w.T.Log("the council was back after", w.Await("it is healthy", 10*time.Minute, func() bool { return w.Members[0].Health() == "ok" }))
 		p.AwaitRelay(time.Minute)
 		time.Sleep(time.Minute)
 		w.Expect(testbed.Cost{})

@@ -7,13 +7,15 @@
 | option | outcome |
 |---|---|
 | Believe any outage at once, as [1602](../1602-attempts-on-the-councils-open-bugs.md) suggests | Vouchers and identities no longer suffer. But a machine that boots in the wrong decade, and is set right seconds later, would leave the time ahead for good. Servers that reboot without the council then disagree with it |
-| Raise the bound to four weeks | The same cliff, further off |
 | Step only three days, and run behind the clocks | Nodes that ran on refuse lookups, as in 1419 |
-| Wait in proportion | Chosen |
+| Wait in proportion, with no bound | Built first. A second reader showed that `TestAStartWithWrongClocksGivesNoWrongTime` then passed only because it waits 11 minutes and not 13: a wrong time had been bought for a wait |
+| Wait in proportion, up to five weeks | Chosen |
 
-**Fix.** A longer outage is believed once the clocks have shown it for one part in 5,000 of its length: 52 s for three days, 9 minutes for a month, and 4 days for 60 years. So the wait grows with what a mistake would cost. Operators can still confirm it sooner, and `/healthz` counts down.
+**Fix.** An outage of up to five weeks is believed once the clocks have shown it for one part in 5,000 of its length: 52 s for three days, and 9 minutes for a month. So the wait grows with what a mistake would cost. Operators can still confirm it sooner, and `/healthz` counts down.
 Clocks that a portal or the member's own steady clock has contradicted are never followed, as before.
 
-**Cost.** Clocks that are wrong at a reboot, and stay so for that long, are now followed. `TestAStartWithWrongClocksGivesNoWrongTime` is unchanged, but passes narrowly: its clocks are 1,000 hours fast for 11 minutes, and would be followed after 12. The ratio had to lie between that test and the marked one.
+**Cost.** Clocks that are three days to five weeks fast at a reboot, and stay so for that wait, are now followed.
 
-**Tests.** `TestALongOutageNeedsNoOperator`, which was marked, and `TestWildClocksAreNotSoonTakenForAnOutage`. In `TestANetworkThatWasOffForWeeksComesBackByItself` a whole network is healthy 11.5 minutes after 40 days, on the fake clock, and it costs nobody a relay or a voucher.
+**Open** beyond five weeks. `TestAnOutageOfMonthsNeedsNoOperator` is marked.
+
+**Tests.** `TestALongOutageNeedsNoOperator`, which was marked, and `TestWildClocksAreNeverTakenForAnOutage`. In `TestANetworkThatWasOffForWeeksComesBackByItself` the council is healthy 8.6 minutes after 30 days, on the fake clock, and it costs nobody a relay or a voucher.

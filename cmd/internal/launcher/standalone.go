@@ -72,7 +72,7 @@ const timeHeld = `STOPPED: this machine's clock is far from the last time that t
 Leave this running. If the clock is wrong, mend it. If it is right, run:
       hopscotchd confirm-time --dir %s TIME
 with the present time from your own watch, in the form 2030-01-31T18:45Z.
-If this server was off meanwhile, it goes on by itself, after 2 minutes for each week.
+After an outage of up to five weeks it goes on by itself, in 2 minutes for each week.
 `
 
 // The roles of Standalone serve their metrics on so many ports, by default from this one up.

@@ -9,7 +9,7 @@
 //   - a majority of the members' wall clocks, if the step is small;
 //   - a majority of the operators, if it is large. Until then the member is [Held], and gives no time.
 //
-// After a reboot it believes any outage that nothing speaks against, but a long one only after a wait.
+// After a reboot it believes an outage of up to [MaxOutage] that nothing speaks against, but a long one only after a wait.
 //
 // Majorities are of the whole roster, so a minority cannot move the time by being most of those that are up.
 package nettime
@@ -30,6 +30,8 @@ const (
 	MaxStep = 15 * time.Minute
 	// MaxAbsence is the longest outage that is believed at once if no steady clock has run on. The directories last as long.
 	MaxAbsence = 72 * time.Hour
+	// MaxOutage is the longest that is then believed at all, unless the operators confirm it.
+	MaxOutage = 35 * 24 * time.Hour
 	// MaxByHalf is the furthest that portals move the time if they are no majority, as one of two is. That still ends every lease.
 	MaxByHalf = 3 * time.Hour
 	// MaxDoubt is the longest that wall clocks must insist on a small step. It is time to mend them in.
@@ -41,7 +43,7 @@ const (
 	driftSlew = 5000
 
 	// A longer outage looks like clocks that are wrong, and their time could never be taken back. So they must first
-	// have stood for one part in outageDoubt of it, which is time to mend them in: 9 minutes for a month, and 4 days for 60 years.
+	// have stood for one part in outageDoubt of it, which is time to mend them in: 2 minutes for each week.
 	outageDoubt = 5000
 
 	// stall is a gap between steps in which the member cannot have been listening.
@@ -194,7 +196,7 @@ func (c *Clock) start(in Input, council council) State {
 		return Starting
 	case away > 0 && away <= MaxAbsence && c.mayBeOutage(in, date):
 		return c.begin(in, date)
-	case !behind && !confirmed && c.mayBeOutage(in, date):
+	case !behind && !confirmed && away <= MaxOutage && c.mayBeOutage(in, date):
 		if absent.hasLasted(true, in.Steady, away/outageDoubt) {
 			return c.begin(in, date)
 		}

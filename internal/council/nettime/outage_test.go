@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/nettime"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/testbed/tier"
 )
 
-// Bug 1420.
 func TestALongOutageNeedsNoOperator(t *testing.T) {
 	tier.Slow(t)
-	for away, wait := range map[time.Duration]time.Duration{nettime.MaxAbsence + time.Hour: time.Minute, 30 * day: 9 * time.Minute, 365 * day: 2 * time.Hour} {
+	for away, wait := range map[time.Duration]time.Duration{nettime.MaxAbsence + time.Hour: time.Minute, 30 * day: 9 * time.Minute} {
 		for _, members := range sizes {
 			w := running(t, members, 0)
 			w.reboot(away)
@@ -24,9 +24,18 @@ func TestALongOutageNeedsNoOperator(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfMonthsNeedsNoOperator(t *testing.T) {
+	knownbug.Open(t, 1420, "waits for its operators")
+	w := running(t, 4, 0)
+	w.reboot(nettime.MaxOutage + day)
+	if w.wait(time.Hour); w.members[0].State() == nettime.Held {
+		t.Error("the council waits for its operators")
+	}
+}
+
 func TestOperatorsCanShortenTheWaitAfterALongOutage(t *testing.T) {
 	w := running(t, 4, 0)
-	w.reboot(365 * day)
+	w.reboot(30 * day)
 	w.run(time.Minute)
 	w.confirm(w.members[:3]...)
 	w.run(time.Second)
@@ -34,23 +43,20 @@ func TestOperatorsCanShortenTheWaitAfterALongOutage(t *testing.T) {
 }
 
 // A machine that has lost its date may start in any year.
-func TestWildClocksAreNotSoonTakenForAnOutage(t *testing.T) {
-	w := running(t, 1, 0)
-	w.reboot(time.Minute)
-	for range 2 { // The wait begins again if they are mended for a moment, as by a time server that comes and goes.
-		w.setWalls(60 * 365 * day)
-		w.wait(time.Hour)
-		w.wantState(nettime.Held)
-		if left := w.members[0].Waiting(); left < 4*day {
-			t.Errorf("it would follow them in %v", left)
+func TestWildClocksAreNeverTakenForAnOutage(t *testing.T) {
+	for _, wrong := range []time.Duration{1000 * time.Hour, 60 * 365 * day} {
+		w := running(t, 1, 0)
+		w.reboot(time.Minute)
+		w.setWalls(wrong)
+		w.wait(3 * time.Hour)
+		if w.wantState(nettime.Held); w.members[0].Waiting() != 0 {
+			t.Errorf("it would follow clocks that are %v fast", wrong)
 		}
-		w.setWalls(-day)
+		w.setWalls(0)
 		w.run(time.Second)
+		w.want(0)
+		w.wantNeverWrong()
 	}
-	w.setWalls(0)
-	w.run(time.Second)
-	w.want(0)
-	w.wantNeverWrong()
 }
 
 // Bug 4704.
