@@ -12,4 +12,6 @@
 
 **Cost.** By count, 17 MB at a member of a network with 30,000 relays in service, written at most every five minutes.
 
+**Result.** With the escrows saved the trial still had 9 violations, beside another trial on three cores: its searcher was starved, and we take it that it kept beginning its count again ([5640](../5640-who-misses-a-portal.md)). With that mended too, one run of its scenario alone had none, and the last person had a relay about 20 s after the last fault.
+
 **Test.** `TestARelayThatDiesWithItsPortalIsReplacedThoughTheCouncilRestarts`.

@@ -6,4 +6,4 @@
 
 **Fix.** Such a dial ends only the facts' run of a relay that has no home. The rule protects people, and it has none.
 
-**Test.** `TestALinkThatBecomesSlowAndLossyLosesNoRelay`, in the simulation, which fails every time without it.
+**Test.** `TestALinkThatBecomesSlowAndLossyLosesNoRelay`, in the simulation, which fails every time without it. The gate's test then passed 54 cases of 54.

@@ -318,7 +318,7 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 		return nil, errRemoved
 	}
 	dialer := carrier.Dialer{Sockets: c.cfg.Host.Sockets(), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt, Uncut: guess.uncut, Sent: guess.sent}
-	if attempt%2 == 1 { // The relay may have restarted since it asked for this.
+	if attempt%5 != 2 && attempt%5 != 4 { // The relay may have restarted since it asked for this. Other guesses go round in 2, 3 or 4 dials.
 		dialer.Skew = relay.Skew
 	}
 	if dial := dialer.Sockets.DialTCP; dial != nil && guess.sent != nil {
