@@ -73,6 +73,7 @@ Read these first.
 - [3251](3251-a-members-garbage.md) Most of a member's garbage in a wave was copies of blocks and answers.
 - [1602](1602-attempts-on-the-councils-open-bugs.md) Attempts on the council's open bugs.
 - [5520](5520-new-keys-for-new-members.md) New shared keys when the members change.
+- [5521](5521-the-councils-waits-that-stay-open.md) The council's waits that stay open.
 - [1418](1418-vouchers-age-by-epochs-seen.md) Vouchers age by the epochs that the council has seen.
 - [4880](4880-the-rules-of-revision-5.md) The rules of revision 5, and what they cost in the model.
 
@@ -395,6 +396,7 @@ Read these first.
 - [5144](5144-the-country-on-revision-5.md) The whole country on revision 5: void, with 99.95% back in 8 s and 90% on a relay in 15; what each change gained, and what stands in the way.
 - [5146](5146-a-second-reading-of-the-speed-work.md) A second reading of the speed work's tests, and of three new limits that were not limits.
 - [5440](5440-what-the-country-left-untraced.md) What the country's run left untraced: a killed portal, a fault of the checker, and a home that kept taking movers.
+- [5681](5681-the-minute-on-rough-lines.md) On rough lines, controls keep off a slow lifeline. Keeping trials in the wallet gained too little.
 - [5142](5142-a-second-reading-of-the-tests.md) A second reading of the tests that changed in revision 5: thirteen were looser.
 - [5320](5320-the-way-to-the-first-byte.md) A failed lifeline doubled its neighbour's load, and a ping cost a round trip. Steering by strain is deleted.
 - [5641](5641-a-skew-for-each-run.md) A relay that cannot trust the time has its flights dated by a random skew.
@@ -403,6 +405,7 @@ Read these first.
 - [5280](5280-the-time-that-a-portal-could-not-watch.md) A late portal makes up only for the time that it could not watch, and finds a death in 6 to 7 s and not 32 to 41.
 - [5281](5281-trials-end-when-people-ask.md) A trial ends when its people ask about its relay, since the ledger cannot time it. Prepared homes gained nothing, and are gone.
 - [5240](5240-a-stall-delays-and-loses-nothing.md) A stall no longer begins a fault's 5 s again, and what else grew with lateness.
+- [5601](5601-overload-measured-again.md) A crowd drains through saturated gateways and portals. A gateway still misses 80% at ten times its capacity.
 - [5600](5600-countersigned-fronts.md) The council countersigns fronts, in its ledger. A design without it failed on paper.
 
 ## The whole country
