@@ -11,7 +11,7 @@ At d2c8338 a tenth of a crowd connected in two minutes. That run's scenario was 
 | valid | all | 26 s; 74 s | 5.4 s; 17 s | none |
 | void, since the clients were starved too | 92% | 78 s; never | 11 s; 76 s | none |
 
-So the crowd drains while the shortage lasts. No change was made for that, and the earlier code was not run beside it. The slow tail is bug 1403.
+So the crowd drains while the shortage lasts. No change was made for that, and the earlier code was not run beside it, so the bug stays listed. The slow tail is bug 1403.
 
 ## Late gateways and stalled portals (465)
 

@@ -12,4 +12,4 @@
 
 **Built, and dropped.** Links that name only the rosters' entries pass the marked test, and fail `TestLinksAndNetworkFilesCarryTheFronts`: once those entries are blocked, no invitation would work. It also does nothing for the client that was marked. The signatures of [1851](1851-a-rebuilt-gateway-forgets-its-fronts.md) do not help, since the gateway makes them.
 
-**Tests.** `TestAFrontThatOneClientAloneWasGivenIsNotPassedOn`, `TestAGatewayCannotMarkAClientWithFrontsOfItsOwn`, `TestAProposedFrontIsDialledOnlyOnceEveryGatewayIsLost`, `TestOnlyTheNewestCouncilsThresholdReplacesAgreedFronts`, `TestTheCouncilCountersignsFrontsWithinAMinuteAndAtItsPace`. `TestLinksAndNetworkFilesCarryTheFronts` now has its fronts countersigned first.
+**Tests.** `TestAFrontThatOneClientAloneWasGivenIsNotPassedOn`, `TestAGatewayCannotMarkAClientWithFrontsOfItsOwn`, `TestAProposedFrontIsDialledOnlyOnceEveryGatewayIsLost`, `TestOnlyTheNewestCouncilsThresholdReplacesAgreedFronts`, `TestTheCouncilCountersignsFrontsWithinAMinuteAndAtItsPace`. `TestLinksAndNetworkFilesCarryTheFronts` now has its fronts countersigned first. What remains has the marked `TestANewcomerDialsNoFrontThatTheCouncilHasNotSigned`.

@@ -32,7 +32,7 @@ The marked test of 1403 gave the queue no word that a caller had gone, so no des
 
 A constant delay in the tunnel did not show 4201 on the fake clock: the worst was 21 s. So its test drives the scheduler alone.
 
-**Cost.** With over three gateways, a lookup whose shard has no majority is refused 5 s later, and a client with no tunnel then shows its address to them all (limit 1412). A connected client turns to its two guards sooner: when a step takes over 2 s more than its servers may, late in a lookup.
+**Cost.** With over three gateways, a lookup whose shard has no majority is refused 5 s later, and a client with no tunnel then shows its address to them all. A connected client turns to its two guards sooner: when a step takes over 2 s more than its servers may, late in a lookup. Both are open as bug 5603.
 
 ## Not fixed
 

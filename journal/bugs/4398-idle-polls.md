@@ -1,4 +1,4 @@
-# 4398: an idle user's polls spent their share
+# 4398: an idle user's polls spent their share (narrowed)
 
 **Found by** a model's arithmetic on [2320](../2320-few-connections-to-the-origin.md).
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/testbed/fakeclock"
@@ -60,5 +62,18 @@ func TestAProposedFrontIsDialledOnlyOnceEveryGatewayIsLost(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The gateway has withheld the council's record, as if that had yet to be upgraded.
+func TestANewcomerDialsNoFrontThatTheCouncilHasNotSigned(t *testing.T) {
+	knownbug.Open(t, 1456, "it would dial")
+	signer, roster := record.Seed{1}.Signer(), recordtest.Roster(1, time.Now())
+	roster.Gateways[0].Key = signer.Key()
+	n, mark := recordtest.New(roster), record.Gateway{URL: "https://gateway.example/for-one-client"}
+	signed, _ := n.SignFronts(signer, []record.Gateway{mark}, time.Now())
+	n.AddFronts(signed)
+	if slices.Contains(follow(n.Network, new(gatewayhttp.Experience), nil)()[0].fronts, mark) {
+		t.Error("it would dial a front that was made for it alone")
 	}
 }
