@@ -11,6 +11,6 @@ That needs the client to choose another voucher than the first: either the note 
 
 **Cost.** None for a first move, or for one that offers the same voucher again. Otherwise one request for each such voucher, in turn.
 
-**Left,** by reading. A gateway that holds the first move back until the second has been checked can still have both spent, within the 30 s for which a move is good. The client must have got a costlier voucher in just that time.
+**Still open.** A gateway that holds the first move back until the second has been checked can still have both spent, within the 30 s for which a move is good. The client must have come to prefer a costlier voucher in just that time. `TestNoOtherVoucherIsSpentWhileAMoveCanStillBeMade`, which is marked, shows the client's half: it pays with the second while the first is still good. Not tried: keeping to the first voucher until its move has expired, unless the council has put it off.
 
 **Test.** `TestAFailedCheckInCostsNoSecondVoucher`, in `client/internal/connect`. Both forms fail without the fix.

@@ -826,7 +826,7 @@ An entry for each bug: how it showed, its cause, and what was tried. The [known 
 - [420](420-one-member-took-all-holes.md) One member could use up the holes of a relay behind NAT.
 - [4651](4651-escrows-were-lost-in-a-restart.md) Escrows were lost when the council restarted.
 - [5562](5562-calls-on-a-distant-line.md) A late opener was timed as a round trip, and calls kept to a frozen connection (5563).
-- [5680](5680-a-second-voucher-after-a-failed-check-in.md) A move could pay again for one that had been made.
+- [5680](5680-a-second-voucher-after-a-failed-check-in.md) A move could pay again for one that had been made (open for one that is held up).
 - [5682](5682-a-frame-that-crossed-a-request.md) A frame that crossed a request was taken for its answer.
 - [5522](5522-one-fast-clock-set-the-time.md) After the fix of 4704, one fast clock set the time of a small council.
 - [5644](5644-a-lossy-link-and-no-excuse.md) A relay in reserve was given up for a lossy link.

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/knownbug"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timing"
 	"example.com/hopscotch/internal/testbed/fakeclock"
 )
 
@@ -225,4 +227,34 @@ func TestAFailedCheckInCostsNoSecondVoucher(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A move was sent just before a restart, and a gateway may still pass it on. The client now prefers a costlier spare.
+func TestNoOtherVoucherIsSpentWhileAMoveCanStillBeMade(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, 5680, "it paid with another voucher")
+	fakeclock.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		d, inviter := w.restarted(), w.open(new(disk), 0)
+		var spares []wallet.Spare
+		for _, effort := range []int{1, ladder.Effort(ladder.FirstCostly)} {
+			invitation, err := inviter.Invite(w.context(), effort)
+			if err != nil {
+				t.Fatal(err)
+			}
+			spares = append(spares, wallet.Spare{Seed: invitation.Seed, Voucher: invitation.Voucher})
+		}
+		d.edit(t, func(saved *wallet.Wallet) {
+			saved.Spares, saved.Offered = spares, spares[0].Voucher.Key
+			saved.Climb.PutOff(worldEpoch, 1)
+		})
+		w.with(func() { w.blocked[w.relays[1][0].Contact.Addr.String()] = true })
+		sent := time.Now()
+		w.dial(w.open(d, 0))
+		w.with(func() {
+			if w.homes[spares[1].Voucher.Key] != 0 && time.Since(sent) < timing.MoveLife {
+				t.Errorf("it paid with another voucher %v after the first was sent", time.Since(sent))
+			}
+		})
+	})
 }
